@@ -69,7 +69,9 @@ type build struct {
 
 	commands *command.Group
 	executor *executor.Executor
-	segments segmentStore
+	// crashedThreads is as in pb.NodeDump.
+	crashedThreads []*pb.ThreadRecording
+	segments       segmentStore
 	// writePermits is a semaphore for write_artifact.
 	writePermits *semaphore.Weighted
 	threadCount  atomic.Int64

@@ -73,7 +73,7 @@ func (t *threadRun) callClient(request *pb.ClientCallRequest, call *pb.CallRecor
 	}
 	sent := &pb.ClientCall{
 		Thread: t.image.Info.Id, Sequence: t.image.ClientCallCount, ThreadName: t.image.Info.Name, Node: t.build.node.record.Peer.Name,
-		IsCommand: request.IsCommand, Payload: request.Payload,
+		IsCommand: request.IsCommand, Payload: request.Payload, FollowsShownCrash: t.crashes.isShown,
 	}
 	answer, err := t.awaitClientAnswer(sent, activity)
 	if err != nil {
@@ -82,6 +82,7 @@ func (t *threadRun) callClient(request *pb.ClientCallRequest, call *pb.CallRecor
 	}
 	if request.IsCommand {
 		t.client.failedCommand = answer.FailedCommand
+		t.recordClientCommandEnd(answer.FailedCommand)
 	}
 	call.Outcome = &pb.Outcome{ClientAnswer: answer.Payload}
 	return getAnswerError(answer)

@@ -32,6 +32,7 @@ func (t *threadRun) runJob(request *pb.CommandRequest, forceReason string) (resu
 	span := t.host.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND_WAIT, t.image.Info.Id, "wait for inputs and CPU slots")
 	job := &executor.Job{Request: request, Producer: t.getProducer(), HasMoved: t.image.Info.Shard != uint32(t.host.id), ForceReason: forceReason}
 	t.bypassCacheForBreakpoints(job)
+	job.FollowsShownCrash = t.crashes.isShown
 	job.HandleStart = func() {
 		b.runLocked(func() {
 			t.recordCommandStart()
@@ -66,6 +67,7 @@ func (t *threadRun) runJob(request *pb.CommandRequest, forceReason string) (resu
 	if t.job = nil; job.NeedsRelease() {
 		t.failedJob, t.failedJobStepCount = job, t.interpreter.GetStepCount()
 	}
+	t.recordJobEnd(job, result)
 	t.recordCommandEnd(span, result)
 	wasWithdrawn := t.isJobWithdrawn
 	if t.isJobWithdrawn = false; wasWithdrawn && errors.Is(err, context.Canceled) {

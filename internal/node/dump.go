@@ -138,7 +138,7 @@ func (b *build) sendGateFrame(frame *pb.NodeFrame) {
 			return
 		}
 		dump := b.newNodeDump(0)
-		dump.Report, dump.Messages = frame.GetReport(), list.Messages
+		dump.Report, dump.Messages, dump.CrashedThreads = frame.GetReport(), list.Messages, b.crashedThreads
 		b.storeNodeDump(dump, maxInlineCutSize, sendPart)
 	})
 }

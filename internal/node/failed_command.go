@@ -71,7 +71,8 @@ func (t *thread) releaseFailedJob(hasThreadFailed bool) error {
 	if job == nil {
 		return nil
 	}
-	if hasThreadFailed {
+	isEvidence := job == t.crashes.firstJob
+	if hasThreadFailed || isEvidence {
 		// The job needs its release also after an interruption, for which the caller checks.
 		_ = t.endFailedProcesses()
 	}
@@ -79,7 +80,9 @@ func (t *thread) releaseFailedJob(hasThreadFailed bool) error {
 		t.fatalJob = job
 	}
 	release := func(ctx context.Context) error {
-		executor.ReleaseJob(ctx, job, hasThreadFailed)
+		if executor.ReleaseJob(ctx, job, hasThreadFailed || isEvidence); !hasThreadFailed {
+			executor.HideJob(job)
+		}
 		return nil
 	}
 	switch {

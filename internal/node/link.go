@@ -29,6 +29,8 @@ type coordinatorLink struct {
 	// changes to that state, so they are sent on no other.
 	syncedSession *membership.Session
 	eventSequence uint64
+	// hasCrashedThreads accompanies all events.
+	hasCrashedThreads bool
 
 	fatalError    string
 	lastRequestID uint64
@@ -83,7 +85,7 @@ func (l *coordinatorLink) sendFrame(frame *pb.NodeFrame) {
 func (l *coordinatorLink) sendEvents(events *pb.BuildEvents) {
 	if l.isSynced() {
 		l.eventSequence++
-		events.Sequence = l.eventSequence
+		events.Sequence, events.HasCrashedThreads = l.eventSequence, l.hasCrashedThreads
 		l.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Events{Events: events}})
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
+	"allstop/internal/language/interpreter"
 	"allstop/internal/node/executor"
 	"allstop/internal/node/gate"
 )
@@ -47,7 +48,10 @@ func (h nativeHits) isCurrent() bool { return h.thread.job == h.job && !h.thread
 // handleHit is a breakpoints.HitHandler.
 func (h nativeHits) handleHit(ctx context.Context, hit *pb.Hit) {
 	b := h.thread.build
-	if !b.commands.GetBreakpoints().FilterHit(ctx, hit, h) {
+	isCrash := hit.Reason == pb.HitReason_HIT_REASON_FAILURE
+	if isCrash {
+		hit.Text = interpreter.DescribeCrash(hit.Text, b.executor.RecordJob(h.job))
+	} else if !b.commands.GetBreakpoints().FilterHit(ctx, hit, h) {
 		return
 	}
 	// The command of an interrupted thread is about to be killed, and stays at its breakpoint until then.
@@ -55,6 +59,7 @@ func (h nativeHits) handleHit(ctx context.Context, hit *pb.Hit) {
 	b.runLocked(func() {
 		if h.isCurrent() {
 			hit.Thread, released = uint32(h.thread.id), b.heldHits.HoldHit(hit)
+			h.job.IsCrashShown = h.job.IsCrashShown || isCrash
 			b.gate.AddHit(hit, nil)
 			b.gate.AdvanceStop()
 		}

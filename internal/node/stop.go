@@ -22,6 +22,9 @@ func (t *threadRun) HandleTrap(trap interpreter.Trap) {
 	defer b.Unlock()
 	activity := pb.Activity_ACTIVITY_CODE
 	if trap.Reason == pb.HitReason_HIT_REASON_FAILURE {
+		if t.crashes.isShown && b.stepper != t.thread {
+			return
+		}
 		activity = pb.Activity_ACTIVITY_FAILED
 	}
 	hit := &pb.Hit{Thread: t.image.Info.Id, Reason: trap.Reason, BreakpointIds: trap.BreakpointIDs, Text: trap.Text}

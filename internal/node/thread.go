@@ -85,6 +85,7 @@ type thread struct {
 	// lastWakeup is zero once the trace has it.
 	lastWakeup tracedWakeup
 	client     clientCallState
+	crashes    crashState
 	// joinedFailures has the errors that join_thread has returned.
 	joinedFailures interpreter.FailureIndex
 	// archivedMessages is the spilled start of the mailbox of a thread that is about to end with a failure.
@@ -144,6 +145,7 @@ func (t *thread) runGoroutine() {
 			t.endWithResult(result)
 		}
 		t.resetClientCalls()
+		t.crashes.isShown = false
 	}
 }
 
@@ -241,6 +243,7 @@ func (t *thread) endWithResult(result *pb.ThreadResult) {
 	t.attachSpans()
 	recording := t.newRecording(result.Error)
 	recording.Mailbox = t.archivedMessages
+	t.keepFirstCrash(recording)
 	t.host.applyEffects(t.host.shard.EndThread(result, recording))
 	if step := b.participant.GetStep(); t.isSubjectOfStep(step) {
 		b.stepper = nil

@@ -4,7 +4,6 @@ package native_test
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -97,18 +96,15 @@ func TestStackHasTimedOutCommandThatWasNotChecked(t *testing.T) {
 func TestLocalCrashUnderTimeoutHasStack(t *testing.T) {
 	t.Parallel()
 	harness.SkipWithoutPrograms(t, "cc", "timeout")
-	if pattern := harness.ReadFile(t, "/proc/sys/kernel/core_pattern"); strings.ContainsAny(pattern[:1], "|@/") || exec.Command("sh", "-c", "ulimit -c unlimited").Run() != nil {
-		t.Skip("core files are limited, or go elsewhere: ", pattern)
-	}
 	cluster := harness.BorrowCluster(t)
 	getStack := func(prefix string) string {
 		directory := writeFiles(t, map[string]string{"crash.c": inlinedCrashProgram, "build.ninja": "rule run\n  command = " + prefix + "./crash\nbuild crash_test: run crash\n"})
 		runScript(t, directory, "cc -g crash.c -o crash")
 		command := cluster.NewCommand("ninja", "-C", directory, "--json")
-		command.Path, command.Args = "/bin/sh", append([]string{"sh", "-c", `ulimit -c unlimited; exec "$@"`, "sh"}, command.Args...)
+		command.Path, command.Args = "/bin/sh", append([]string{"sh", "-c", `ulimit -c 0; exec "$@"`, "sh"}, command.Args...)
 		build := harness.DecodeJSON[dapclient.Build](t, harness.RunCommand(t, command).Stdout).Build
 		return cluster.RunAllstop("inspect", build, "native", "crash_test").RequireSuccess(t)
 	}
 	require.Contains(t, getStack(""), "store_value")
-	knownbug.ExpectFailure(t, "K33", true, strings.Contains(getStack("timeout 60 "), "store_value"))
+	require.Contains(t, getStack("timeout 60 "), "store_value")
 }

@@ -122,8 +122,8 @@ func testRestartOfLocalCrash(t *testing.T, cluster *harness.Cluster) {
 	command := p.newCommand("debug", p.getPath("out/build.ninja"))
 	command.Stdin = strings.NewReader("run\nbacktrace\nrestart 3\ncontinue\nbacktrace\n")
 	output := runWithCoreLimit(t, command, "0").Stdout
-	harness.RequireInOrder(t, output, "SIGSEGV left no stack", "restart its thread", "crash at ", "test.c:1", "main at ", "result at build.ninja:5")
-	require.Equal(t, "1\n0\n", p.readFile("out/untraced"))
+	harness.RequireInOrder(t, output, "crash at ", "test.c:1", "main at ", "result at build.ninja:5", "crash at ", "test.c:1", "main at ")
+	require.Equal(t, "1\n1\n", p.readFile("out/untraced"))
 	require.NoFileExists(t, p.getPath("out/nested/core"))
 }
 

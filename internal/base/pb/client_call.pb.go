@@ -160,10 +160,12 @@ type ClientCall struct {
 	ThreadName string   `protobuf:"bytes,3,opt,name=thread_name,json=threadName" json:"thread_name,omitempty"`
 	Node       ids.Node `protobuf:"bytes,4,opt,name=node" json:"node,omitempty"`
 	// Set for run_on_client.
-	IsCommand     bool   `protobuf:"varint,5,opt,name=is_command,json=isCommand" json:"is_command,omitempty"`
-	Payload       []byte `protobuf:"bytes,6,opt,name=payload" json:"payload,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCommand bool   `protobuf:"varint,5,opt,name=is_command,json=isCommand" json:"is_command,omitempty"`
+	Payload   []byte `protobuf:"bytes,6,opt,name=payload" json:"payload,omitempty"`
+	// Set if a debugger has stopped at the crash of the thread's last command, which this one may repeat.
+	FollowsShownCrash bool `protobuf:"varint,40,opt,name=follows_shown_crash,json=followsShownCrash" json:"follows_shown_crash,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClientCall) Reset() {
@@ -236,6 +238,13 @@ func (x *ClientCall) GetPayload() []byte {
 		return x.Payload
 	}
 	return nil
+}
+
+func (x *ClientCall) GetFollowsShownCrash() bool {
+	if x != nil {
+		return x.FollowsShownCrash
+	}
+	return false
 }
 
 type ClientAnswer struct {
@@ -403,7 +412,7 @@ const file_allstop_v1_client_call_proto_rawDesc = "" +
 	"\n" +
 	"inspection\x18\x05 \x01(\v2\".allstop.v1.InspectCommandsRequestH\x00R\n" +
 	"inspectionB\x06\n" +
-	"\x04kind\"\xae\x01\n" +
+	"\x04kind\"\xde\x01\n" +
 	"\n" +
 	"ClientCall\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x12\x1a\n" +
@@ -413,7 +422,8 @@ const file_allstop_v1_client_call_proto_rawDesc = "" +
 	"\x04node\x18\x04 \x01(\tR\x04node\x12\x1d\n" +
 	"\n" +
 	"is_command\x18\x05 \x01(\bR\tisCommand\x12\x18\n" +
-	"\apayload\x18\x06 \x01(\fR\apayload\"\xc9\x01\n" +
+	"\apayload\x18\x06 \x01(\fR\apayload\x12.\n" +
+	"\x13follows_shown_crash\x18( \x01(\bR\x11followsShownCrash\"\xc9\x01\n" +
 	"\fClientAnswer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x14\n" +

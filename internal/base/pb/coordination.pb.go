@@ -1380,9 +1380,11 @@ type BuildEvents struct {
 	Sequence uint64         `protobuf:"varint,1,opt,name=sequence" json:"sequence,omitempty"`
 	Shards   []*ShardEvents `protobuf:"bytes,2,rep,name=shards" json:"shards,omitempty"`
 	// If set, the build fails with this error, unless shards names a generation that has been replaced.
-	FatalError    string `protobuf:"bytes,3,opt,name=fatal_error,json=fatalError" json:"fatal_error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FatalError string `protobuf:"bytes,3,opt,name=fatal_error,json=fatalError" json:"fatal_error,omitempty"`
+	// Set once the node has NodeDump.crashed_threads, for which even a build that succeeds takes a cut.
+	HasCrashedThreads bool `protobuf:"varint,41,opt,name=has_crashed_threads,json=hasCrashedThreads" json:"has_crashed_threads,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BuildEvents) Reset() {
@@ -1434,6 +1436,13 @@ func (x *BuildEvents) GetFatalError() string {
 		return x.FatalError
 	}
 	return ""
+}
+
+func (x *BuildEvents) GetHasCrashedThreads() bool {
+	if x != nil {
+		return x.HasCrashedThreads
+	}
+	return false
 }
 
 // ShardEvents holds changes that the shard's event log has committed.
@@ -1948,12 +1957,13 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x12LogAcknowledgement\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12(\n" +
 	"\x10saved_line_count\x18\x02 \x01(\x04R\x0esavedLineCount\x12(\n" +
-	"\x10saved_span_count\x18\x03 \x01(\x04R\x0esavedSpanCount\"\x81\x01\n" +
+	"\x10saved_span_count\x18\x03 \x01(\x04R\x0esavedSpanCount\"\xb1\x01\n" +
 	"\vBuildEvents\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12/\n" +
 	"\x06shards\x18\x02 \x03(\v2\x17.allstop.v1.ShardEventsR\x06shards\x12\x1f\n" +
 	"\vfatal_error\x18\x03 \x01(\tR\n" +
-	"fatalErrorJ\x04\b\x04\x10\x05\"\x91\b\n" +
+	"fatalError\x12.\n" +
+	"\x13has_crashed_threads\x18) \x01(\bR\x11hasCrashedThreadsJ\x04\b\x04\x10\x05\"\x91\b\n" +
 	"\vShardEvents\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
 	"\n" +

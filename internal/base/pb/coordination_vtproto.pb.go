@@ -1386,6 +1386,18 @@ func (m *BuildEvents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasCrashedThreads {
+		i--
+		if m.HasCrashedThreads {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.FatalError) > 0 {
 		i -= len(m.FatalError)
 		copy(dAtA[i:], m.FatalError)
@@ -2505,6 +2517,9 @@ func (m *BuildEvents) SizeVT() (n int) {
 	l = len(m.FatalError)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasCrashedThreads {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5807,6 +5822,26 @@ func (m *BuildEvents) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FatalError = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasCrashedThreads", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasCrashedThreads = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -104,6 +104,9 @@ type NodeDump struct {
 	Commands []*NativeCommand  `protobuf:"bytes,5,rep,name=commands" json:"commands,omitempty"`
 	// From a client agent: ThreadRecording.command of the threads in run_on_client.
 	ClientCommands map[uint32]*RecordedCommand `protobuf:"bytes,20,rep,name=client_commands,json=clientCommands" json:"client_commands,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Only in a FailureCut: the threads that have ended without the failure of an earlier command that had crashed or timed out. Each
+	// is recorded in that command, with an error.
+	CrashedThreads []*ThreadRecording `protobuf:"bytes,40,rep,name=crashed_threads,json=crashedThreads" json:"crashed_threads,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -176,6 +179,13 @@ func (x *NodeDump) GetCommands() []*NativeCommand {
 func (x *NodeDump) GetClientCommands() map[uint32]*RecordedCommand {
 	if x != nil {
 		return x.ClientCommands
+	}
+	return nil
+}
+
+func (x *NodeDump) GetCrashedThreads() []*ThreadRecording {
+	if x != nil {
+		return x.CrashedThreads
 	}
 	return nil
 }
@@ -496,14 +506,15 @@ const file_allstop_v1_dump_proto_rawDesc = "" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x16\n" +
-	"\x06thread\x18\x04 \x01(\rR\x06thread\"\xc9\x03\n" +
+	"\x06thread\x18\x04 \x01(\rR\x06thread\"\x8f\x04\n" +
 	"\bNodeDump\x125\n" +
 	"\athreads\x18\x01 \x03(\v2\x1b.allstop.v1.ThreadRecordingR\athreads\x128\n" +
 	"\barchives\x18\x02 \x03(\v2\x1c.allstop.v1.RecordingArchiveR\barchives\x12*\n" +
 	"\x06report\x18\x03 \x01(\v2\x12.allstop.v1.ReportR\x06report\x126\n" +
 	"\bmessages\x18\x04 \x03(\v2\x1a.allstop.v1.PendingMessageR\bmessages\x125\n" +
 	"\bcommands\x18\x05 \x03(\v2\x19.allstop.v1.NativeCommandR\bcommands\x12Q\n" +
-	"\x0fclient_commands\x18\x14 \x03(\v2(.allstop.v1.NodeDump.ClientCommandsEntryR\x0eclientCommands\x1a^\n" +
+	"\x0fclient_commands\x18\x14 \x03(\v2(.allstop.v1.NodeDump.ClientCommandsEntryR\x0eclientCommands\x12D\n" +
+	"\x0fcrashed_threads\x18( \x03(\v2\x1b.allstop.v1.ThreadRecordingR\x0ecrashedThreads\x1a^\n" +
 	"\x13ClientCommandsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.allstop.v1.RecordedCommandR\x05value:\x028\x01\"\x9f\x03\n" +
@@ -584,31 +595,32 @@ var file_allstop_v1_dump_proto_depIdxs = []int32{
 	11, // 3: allstop.v1.NodeDump.messages:type_name -> allstop.v1.PendingMessage
 	12, // 4: allstop.v1.NodeDump.commands:type_name -> allstop.v1.NativeCommand
 	6,  // 5: allstop.v1.NodeDump.client_commands:type_name -> allstop.v1.NodeDump.ClientCommandsEntry
-	13, // 6: allstop.v1.FailureCut.program:type_name -> allstop.v1.Program
-	3,  // 7: allstop.v1.FailureCut.nodes:type_name -> allstop.v1.CutNode
-	4,  // 8: allstop.v1.FailureCut.shards:type_name -> allstop.v1.CutShard
-	7,  // 9: allstop.v1.FailureCut.failure_summaries:type_name -> allstop.v1.FailureCut.FailureSummariesEntry
-	14, // 10: allstop.v1.CutNode.node:type_name -> allstop.v1.SnapshotNode
-	15, // 11: allstop.v1.CutNode.dump:type_name -> allstop.v1.StoredPart
-	16, // 12: allstop.v1.CutShard.threads:type_name -> allstop.v1.ThreadInfo
-	17, // 13: allstop.v1.Dump.status:type_name -> allstop.v1.BuildStatus
-	13, // 14: allstop.v1.Dump.program:type_name -> allstop.v1.Program
-	18, // 15: allstop.v1.Dump.snapshot:type_name -> allstop.v1.Snapshot
-	11, // 16: allstop.v1.Dump.messages:type_name -> allstop.v1.PendingMessage
-	8,  // 17: allstop.v1.Dump.threads:type_name -> allstop.v1.ThreadRecording
-	9,  // 18: allstop.v1.Dump.archives:type_name -> allstop.v1.RecordingArchive
-	12, // 19: allstop.v1.Dump.commands:type_name -> allstop.v1.NativeCommand
-	19, // 20: allstop.v1.NodeDump.ClientCommandsEntry.value:type_name -> allstop.v1.RecordedCommand
-	8,  // 21: allstop.v1.FailureCut.FailureSummariesEntry.value:type_name -> allstop.v1.ThreadRecording
-	0,  // 22: allstop.v1.DumpService.GetNodeDump:input_type -> allstop.v1.GetNodeDumpRequest
-	20, // 23: allstop.v1.DumpService.GetFailureCut:input_type -> allstop.v1.BuildRequest
-	15, // 24: allstop.v1.DumpService.GetNodeDump:output_type -> allstop.v1.StoredPart
-	21, // 25: allstop.v1.DumpService.GetFailureCut:output_type -> allstop.v1.ArtifactRef
-	24, // [24:26] is the sub-list for method output_type
-	22, // [22:24] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	8,  // 6: allstop.v1.NodeDump.crashed_threads:type_name -> allstop.v1.ThreadRecording
+	13, // 7: allstop.v1.FailureCut.program:type_name -> allstop.v1.Program
+	3,  // 8: allstop.v1.FailureCut.nodes:type_name -> allstop.v1.CutNode
+	4,  // 9: allstop.v1.FailureCut.shards:type_name -> allstop.v1.CutShard
+	7,  // 10: allstop.v1.FailureCut.failure_summaries:type_name -> allstop.v1.FailureCut.FailureSummariesEntry
+	14, // 11: allstop.v1.CutNode.node:type_name -> allstop.v1.SnapshotNode
+	15, // 12: allstop.v1.CutNode.dump:type_name -> allstop.v1.StoredPart
+	16, // 13: allstop.v1.CutShard.threads:type_name -> allstop.v1.ThreadInfo
+	17, // 14: allstop.v1.Dump.status:type_name -> allstop.v1.BuildStatus
+	13, // 15: allstop.v1.Dump.program:type_name -> allstop.v1.Program
+	18, // 16: allstop.v1.Dump.snapshot:type_name -> allstop.v1.Snapshot
+	11, // 17: allstop.v1.Dump.messages:type_name -> allstop.v1.PendingMessage
+	8,  // 18: allstop.v1.Dump.threads:type_name -> allstop.v1.ThreadRecording
+	9,  // 19: allstop.v1.Dump.archives:type_name -> allstop.v1.RecordingArchive
+	12, // 20: allstop.v1.Dump.commands:type_name -> allstop.v1.NativeCommand
+	19, // 21: allstop.v1.NodeDump.ClientCommandsEntry.value:type_name -> allstop.v1.RecordedCommand
+	8,  // 22: allstop.v1.FailureCut.FailureSummariesEntry.value:type_name -> allstop.v1.ThreadRecording
+	0,  // 23: allstop.v1.DumpService.GetNodeDump:input_type -> allstop.v1.GetNodeDumpRequest
+	20, // 24: allstop.v1.DumpService.GetFailureCut:input_type -> allstop.v1.BuildRequest
+	15, // 25: allstop.v1.DumpService.GetNodeDump:output_type -> allstop.v1.StoredPart
+	21, // 26: allstop.v1.DumpService.GetFailureCut:output_type -> allstop.v1.ArtifactRef
+	25, // [25:27] is the sub-list for method output_type
+	23, // [23:25] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_dump_proto_init() }

@@ -1856,7 +1856,7 @@ type CommandRequest struct {
 	Cache bool         `protobuf:"varint,10,opt,name=cache" json:"cache,omitempty"`
 	// If not empty, why the command runs whatever the cache holds.
 	ForceReason string `protobuf:"bytes,11,opt,name=force_reason,json=forceReason" json:"force_reason,omitempty"`
-	// If set, the stderr of a successful command goes into the trace.
+	// The argument check. If set, the stderr of a successful command goes into the trace, and a crash is not expected.
 	ReportsStderr bool `protobuf:"varint,12,opt,name=reports_stderr,json=reportsStderr" json:"reports_stderr,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

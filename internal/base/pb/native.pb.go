@@ -374,7 +374,7 @@ type NativeProcess struct {
 	ElapsedNs    int64  `protobuf:"varint,5,opt,name=elapsed_ns,json=elapsedNs" json:"elapsed_ns,omitempty"`
 	CpuNs        int64  `protobuf:"varint,6,opt,name=cpu_ns,json=cpuNs" json:"cpu_ns,omitempty"`
 	ResidentSize uint64 `protobuf:"varint,7,opt,name=resident_size,json=residentSize" json:"resident_size,omitempty"`
-	// The name of the signal that ended the process. Its first thread received it.
+	// The name of the signal that ends the process, or "sanitizer report". Its first thread has caused that.
 	Signal        string          `protobuf:"bytes,8,opt,name=signal" json:"signal,omitempty"`
 	Threads       []*NativeThread `protobuf:"bytes,9,rep,name=threads" json:"threads,omitempty"`
 	unknownFields protoimpl.UnknownFields

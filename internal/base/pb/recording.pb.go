@@ -326,11 +326,14 @@ func (x *ExecutionPoint) GetPrecedesBreakpoints() bool {
 
 // RecordedCommand is a native command with its output until a stop.
 type RecordedCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Argv          []string               `protobuf:"bytes,1,rep,name=argv" json:"argv,omitempty"`
-	Node          ids.Node               `protobuf:"bytes,2,opt,name=node" json:"node,omitempty"`
-	Stdout        []byte                 `protobuf:"bytes,3,opt,name=stdout" json:"stdout,omitempty"`
-	Stderr        []byte                 `protobuf:"bytes,4,opt,name=stderr" json:"stderr,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Argv   []string               `protobuf:"bytes,1,rep,name=argv" json:"argv,omitempty"`
+	Node   ids.Node               `protobuf:"bytes,2,opt,name=node" json:"node,omitempty"`
+	Stdout []byte                 `protobuf:"bytes,3,opt,name=stdout" json:"stdout,omitempty"`
+	Stderr []byte                 `protobuf:"bytes,4,opt,name=stderr" json:"stderr,omitempty"`
+	// For a failed command of a client: whether it has left evidence of a crash or a timeout, and whether a debugger has stopped at that crash.
+	HasEvidence   bool `protobuf:"varint,40,opt,name=has_evidence,json=hasEvidence" json:"has_evidence,omitempty"`
+	IsCrashShown  bool `protobuf:"varint,41,opt,name=is_crash_shown,json=isCrashShown" json:"is_crash_shown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +394,20 @@ func (x *RecordedCommand) GetStderr() []byte {
 		return x.Stderr
 	}
 	return nil
+}
+
+func (x *RecordedCommand) GetHasEvidence() bool {
+	if x != nil {
+		return x.HasEvidence
+	}
+	return false
+}
+
+func (x *RecordedCommand) GetIsCrashShown() bool {
+	if x != nil {
+		return x.IsCrashShown
+	}
+	return false
 }
 
 // RecordingArchive holds the recordings of the threads that have ended in one shard.
@@ -492,12 +509,14 @@ const file_allstop_v1_recording_proto_rawDesc = "" +
 	"\tKIND_CALL\x10\x02\x12\x10\n" +
 	"\fKIND_FAILURE\x10\x03\x12\x0f\n" +
 	"\vKIND_RETURN\x10\x04\x12\x0f\n" +
-	"\vKIND_RESULT\x10\x05\"i\n" +
+	"\vKIND_RESULT\x10\x05\"\xb2\x01\n" +
 	"\x0fRecordedCommand\x12\x12\n" +
 	"\x04argv\x18\x01 \x03(\tR\x04argv\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
 	"\x06stdout\x18\x03 \x01(\fR\x06stdout\x12\x16\n" +
-	"\x06stderr\x18\x04 \x01(\fR\x06stderr\"o\n" +
+	"\x06stderr\x18\x04 \x01(\fR\x06stderr\x12!\n" +
+	"\fhas_evidence\x18( \x01(\bR\vhasEvidence\x12$\n" +
+	"\x0eis_crash_shown\x18) \x01(\bR\fisCrashShown\"o\n" +
 	"\x10RecordingArchive\x12'\n" +
 	"\x03log\x18\x01 \x01(\v2\x15.allstop.v1.TieredLogR\x03log\x12\x18\n" +
 	"\athreads\x18\x02 \x03(\rR\athreads\x12\x18\n" +

@@ -725,8 +725,10 @@ type TestOptions struct {
 	HostName          []byte            `protobuf:"bytes,10,opt,name=host_name,json=hostName" json:"host_name,omitempty"`
 	// Directories that are on another file system of the client than the build directory, whereas a node has only one.
 	SeparateFileSystems []string `protobuf:"bytes,14,rep,name=separate_file_systems,json=separateFileSystems" json:"separate_file_systems,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// As in command.Process.
+	ExpectsCrash  bool `protobuf:"varint,40,opt,name=expects_crash,json=expectsCrash" json:"expects_crash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TestOptions) Reset() {
@@ -841,6 +843,13 @@ func (x *TestOptions) GetSeparateFileSystems() []string {
 		return x.SeparateFileSystems
 	}
 	return nil
+}
+
+func (x *TestOptions) GetExpectsCrash() bool {
+	if x != nil {
+		return x.ExpectsCrash
+	}
+	return false
 }
 
 // TestQuery precedes each execution of a test on a node, and that execution's first use of the node's network.
@@ -1664,7 +1673,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x0fhas_client_slot\x18\x16 \x01(\bR\rhasClientSlot\x12:\n" +
 	"\ftest_options\x18\x1e \x01(\v2\x17.allstop.v1.TestOptionsR\vtestOptions\x120\n" +
 	"\afilters\x18\v \x03(\v2\x16.allstop.v1.NameFilterR\afilters\x12-\n" +
-	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"\xdf\x03\n" +
+	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"\x84\x04\n" +
 	"\vTestOptions\x12.\n" +
 	"\x13has_private_network\x18\x01 \x01(\bR\x11hasPrivateNetwork\x12\x17\n" +
 	"\auser_id\x18\v \x01(\rR\x06userId\x12\x19\n" +
@@ -1681,7 +1690,8 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"convention\x12\x1b\n" +
 	"\thost_name\x18\n" +
 	" \x01(\fR\bhostName\x122\n" +
-	"\x15separate_file_systems\x18\x0e \x03(\tR\x13separateFileSystems\"\x85\x01\n" +
+	"\x15separate_file_systems\x18\x0e \x03(\tR\x13separateFileSystems\x12#\n" +
+	"\rexpects_crash\x18( \x01(\bR\fexpectsCrash\"\x85\x01\n" +
 	"\tTestQuery\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x04R\x05runId\x12!\n" +
 	"\fexecution_id\x18\x02 \x01(\x06R\vexecutionId\x12\x1b\n" +

@@ -530,6 +530,18 @@ func (m *TestOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpectsCrash {
+		i--
+		if m.ExpectsCrash {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.SeparateFileSystems) > 0 {
 		for iNdEx := len(m.SeparateFileSystems) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.SeparateFileSystems[iNdEx])
@@ -1574,6 +1586,9 @@ func (m *TestOptions) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ExpectsCrash {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3426,6 +3441,26 @@ func (m *TestOptions) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SeparateFileSystems = append(m.SeparateFileSystems, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectsCrash", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpectsCrash = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

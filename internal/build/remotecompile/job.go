@@ -234,7 +234,7 @@ func (r *jobRun) runLocalRest(ctx context.Context, startResult *ninjabuild.Resul
 	return result, err
 }
 
-// runLocally runs the command on the client, and again whenever a debugger restarts its thread. Only a run that follows a crash records crashes.
+// runLocally runs the command on the client, and again whenever a debugger restarts its thread.
 func (r *jobRun) runLocally(ctx context.Context, argv []string) (*ninjabuild.Result, error) {
 	process := command.Process{
 		Argv: argv, Env: r.build.plan.Environment, WorkPath: r.Directory, Observer: r.job.Observer,
@@ -256,7 +256,6 @@ func (r *jobRun) runLocally(ctx context.Context, argv []string) (*ninjabuild.Res
 		if r.build.failures.resolveFailure(isFinal); isFinal || err != nil {
 			return result, err
 		}
-		process.RecordsCrashes = command.HasCrashed(run.Exit)
 	}
 }
 

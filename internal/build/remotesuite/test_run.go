@@ -9,7 +9,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"time"
 
 	"go.starlark.net/starlark"
 	"google.golang.org/protobuf/proto"
@@ -40,8 +39,6 @@ type testRun struct {
 	localReason string
 	// nodeFailure is the failed run on a node that has sent the test to the client, or nil. The node keeps its command for debuggers.
 	nodeFailure *testsuite.Run
-	// hasCrashedUntraced is set if the last run was on the client, without a tracer, and has crashed.
-	hasCrashedUntraced bool
 }
 
 func (e *Executor) newTestRun(test *testsuite.Test, threadName string) *testRun {
@@ -69,9 +66,8 @@ func (e *Executor) RunRepetition(ctx context.Context, test *testsuite.Test, repe
 }
 
 func (r *testRun) runThread(ctx context.Context, decide func(*testsuite.Run) testsuite.Decision) error {
-	e, test := r.executor, r.test
 	for {
-		r.localReason, r.nodeFailure, r.hasCrashedUntraced = r.findLocalReason(), nil, false
+		r.localReason, r.nodeFailure = r.findLocalReason(), nil
 		failure, err := r.runUntilVerdict(ctx, decide)
 		if err != nil {
 			return err
@@ -82,16 +78,10 @@ func (r *testRun) runThread(ctx context.Context, decide func(*testsuite.Run) tes
 		if r.nodeFailure != nil && r.nodeFailure.Outcome == failure.Outcome {
 			// Only a node keeps the directory and the core files after the client has exited.
 			failure = r.nodeFailure
-		} else if r.hasCrashedUntraced && !test.IsSetup {
-			// A tracer can change an outcome, so it only follows the run that counts. A fixture must not run twice.
-			// What the crash has left, such as a lock file, may block this run.
-			if _, err := r.runLocally(ctx, true, cmp.Or(min(test.Timeout, computeRecordingTimeout(failure)), computeRecordingTimeout(failure))); err != nil {
-				return err
-			}
 		}
 		isFinal, err := r.FailThread(ctx, poolsession.NewFailureStep(failure.Reason, "", failure.ExitCode, failure.TimedOut, failure.Output))
 		if isFinal || err != nil {
-			e.failureCount.Add(1)
+			r.executor.failureCount.Add(1)
 			return err
 		}
 	}
@@ -138,11 +128,6 @@ func (r *testRun) runUntilVerdict(ctx context.Context, decide func(*testsuite.Ru
 	}
 }
 
-// computeRecordingTimeout bounds the run that repeats crashed for its core file.
-func computeRecordingTimeout(crashed *testsuite.Run) time.Duration {
-	return 10*time.Second + 4*crashed.Duration
-}
-
 // followsLocalProcess reports whether a test that has ended before test has leavesProcess. isVisited is the set of those that it has asked.
 func (e *Executor) followsLocalProcess(test *testsuite.Test, isVisited map[*testsuite.Test]bool) bool {
 	return slices.ContainsFunc(test.ListPredecessors(), func(predecessor *testsuite.Test) bool {
@@ -178,7 +163,7 @@ func (r *testRun) runOnce(ctx context.Context) (run *testsuite.Run, err error) {
 	if r.repetition != nil && r.repetition.LocalReason == "" && !r.repetition.IsDeciding() {
 		return nil, &testsuite.IsolationError{Reason: r.localReason}
 	}
-	return r.runLocally(ctx, false, r.test.Timeout)
+	return r.runLocally(ctx)
 }
 
 // runConfirmation uses a second thread, so that the first keeps its failed command.
@@ -207,6 +192,7 @@ func (r *testRun) runOnNode(ctx context.Context, isConfirmation bool) (run *test
 		PrivateEnvironment: keyvalue.RemoveKeys(e.environment.private, r.test.UnsetNames...), ToolEnvironment: keyvalue.RemoveKeys(e.environment.tools, r.test.UnsetNames...),
 	})
 	attempts := r.newNodeRun(runID)
+	attempts.FileConfig.TestOptions.ExpectsCrash = r.test.ExpectsFailure || isConfirmation
 	// Labels ask for certain nodes. Without a free core, a slow run on a node ends before one that waits on the client.
 	if slotCount := int64(max(r.test.CPUCount, 1)); len(r.Config.Labels) == 0 && !isConfirmation && r.repetition == nil && e.reservedSlots.TryAcquire(slotCount) {
 		attempts.FileConfig.HasClientSlot = true
@@ -328,22 +314,15 @@ func (r *testRun) findOtherOwner(verification *userfiles.Verification) string {
 	return ""
 }
 
-// runLocally takes recordsCrashes as command.Process does.
-func (r *testRun) runLocally(ctx context.Context, recordsCrashes bool, timeout time.Duration) (*testsuite.Run, error) {
+func (r *testRun) runLocally(ctx context.Context) (*testsuite.Run, error) {
 	test, slots := r.test, r.executor.localSlots
 	slotCount := int64(min(max(test.CPUCount, 1), r.executor.localSlotCount))
 	if err := slots.Acquire(ctx, slotCount); err != nil {
 		return nil, err
 	}
 	defer slots.Release(slotCount)
-	if recordsCrashes {
-		r.ExplainRun(ctx, "it has crashed on this machine, and runs once more for its core file")
-	} else {
-		r.ExplainRun(ctx, "it runs on this machine, because %s", r.localReason)
-	}
-	process := test.NewLocalProcess()
-	process.RecordsCrashes = recordsCrashes
-	result, err := r.RunOnClient(ctx, process, timeout, func() {})
+	r.ExplainRun(ctx, "it runs on this machine, because %s", r.localReason)
+	result, err := r.RunOnClient(ctx, test.NewLocalProcess(), test.Timeout, func() {})
 	if failure, isStartError := errors.AsType[*poolsession.StartError](err); isStartError {
 		return &testsuite.Run{StartError: failure.Cause.Error(), Thread: uint32(r.GetThreadID())}, nil
 	} else if err != nil {
@@ -352,7 +331,6 @@ func (r *testRun) runLocally(ctx context.Context, recordsCrashes bool, timeout t
 	if result.HasLeftProcesses && test.HasDependents {
 		r.executor.leavesProcess[test.Index].Store(true)
 	}
-	r.hasCrashedUntraced = !recordsCrashes && !result.TimedOut && command.HasCrashed(result.Exit)
 	return &testsuite.Run{
 		ExitCode: result.Code, IsSignaled: result.Signal != 0, TimedOut: result.TimedOut, Output: result.Output, Stdout: result.Stdout, Duration: result.Duration,
 		Thread: uint32(r.GetThreadID()),

@@ -194,7 +194,7 @@ func linkCTestTests(tests []*Test, properties []ctestProperties) {
 func (p *ctestProperties) configureTest(test *Test, settings *ctestSettings, hasInvalidPattern bool) (delegationReason string) {
 	test.Directory, test.CPUCount, test.IsSetup = resolvePath(test.Directory, p.WorkingDirectory), max(p.Processors, 1), len(p.FixturesSetup)+len(p.FixturesCleanup) > 0
 	test.priority, test.locks, test.requiredFiles, test.Timeout = p.Cost, p.ResourceLock, p.RequiredFiles, test.defaultTimeout
-	test.Convention = command.ConventionCTest
+	test.Convention, test.ExpectsFailure = command.ConventionCTest, p.WillFail
 	if test.isSerial = p.RunSerial; p.Disabled {
 		test.skipReason = "it is disabled"
 	}

@@ -63,7 +63,9 @@ func (e *LocalExecutor) RunRepetition(ctx context.Context, test *Test, repetitio
 
 // NewLocalProcess describes a run of the test on this machine.
 func (t *Test) NewLocalProcess() command.Process {
-	return command.Process{Argv: t.Argv, Env: t.ApplyEnvironment(os.Environ()), WorkPath: t.Directory, SplitsOutput: t.SplitsOutput, Convention: t.Convention}
+	return command.Process{
+		Argv: t.Argv, Env: t.ApplyEnvironment(os.Environ()), WorkPath: t.Directory, SplitsOutput: t.SplitsOutput, Convention: t.Convention, ExpectsCrash: t.ExpectsFailure,
+	}
 }
 
 // runProcess lasts until the process has exited and no descendant has its output open, as under ctest and meson test.

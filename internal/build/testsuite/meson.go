@@ -149,7 +149,7 @@ func newMesonTest(listed mesonTest, details mesonDetails, selection Selection) *
 	test := &Test{
 		Name: listed.Name, Argv: details.Argv, Directory: cmp.Or(listed.Workdir, selection.Directory), CPUCount: 1,
 		Timeout: convertSeconds(details.Timeout), priority: listed.Priority, isSerial: !listed.IsParallel, HasDependents: !listed.IsParallel,
-		SplitsOutput: details.SplitsOutput, Convention: command.ConventionMeson,
+		SplitsOutput: details.SplitsOutput, Convention: command.ConventionMeson, ExpectsFailure: details.ShouldFail,
 	}
 	if len(test.Argv) == 0 {
 		test.skipReason = "its program is for another platform, and has no exe_wrapper"

@@ -68,6 +68,8 @@ type Test struct {
 	IsSetup bool
 	// LocalReason, unless empty, says why the test must run on this machine.
 	LocalReason string
+	// ExpectsFailure is set by WILL_FAIL and should_fail.
+	ExpectsFailure bool
 	// SplitsOutput is set if the outcome depends on stdout alone, which Run.Stdout must then have.
 	SplitsOutput bool
 	// Convention selects the process group of the test, and the signals that end it.

@@ -72,6 +72,8 @@ type Agent struct {
 	debugger *commanddebug.Service
 	// failures maps the id of a thread to the command.Process of its last command that failed.
 	failures sync.Map
+	// firstCrashes maps a thread id to its firstCrash.
+	firstCrashes sync.Map
 	// endCause is nil until SetEndCause.
 	endCause atomic.Pointer[command.EndCause]
 	// build is set by JoinBuild.

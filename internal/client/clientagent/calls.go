@@ -31,7 +31,9 @@ type Call struct {
 	// Payload comes from the pool, and must not be trusted to name a program.
 	Payload starlark.Value
 
-	cancel context.CancelFunc
+	// followsShownCrash is as in pb.ClientCall.
+	followsShownCrash bool
+	cancel            context.CancelFunc
 	// done closes once answer is set.
 	done   chan struct{}
 	answer *pb.ClientAnswer
@@ -131,7 +133,8 @@ func (a *Agent) admitCall(request *pb.ClientCall) *Call {
 	ctx, cancel := context.WithCancel(a.ctx)
 	call := &Call{
 		Thread: thread, ThreadName: request.ThreadName, Node: request.Node, IsCommand: request.IsCommand, MainShard: shard.GetMainShard(request.Sequence),
-		cancel: cancel, done: make(chan struct{}),
+		followsShownCrash: request.FollowsShownCrash,
+		cancel:            cancel, done: make(chan struct{}),
 	}
 	t.threads[thread] = threadEntry{sequence: request.Sequence, call: call}
 	go a.runCall(ctx, call, request.Payload, previous.call)

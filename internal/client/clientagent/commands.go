@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/limits"
@@ -45,6 +46,9 @@ type localCommand struct {
 	// final is nil until the command has ended. It has the output up to limits.RecordedOutputSize.
 	final    *pb.RecordedCommand
 	exitCode int
+	// expectsCrash is that of the caller's command.Process. isCrashShown is set if a debugger has stopped at its crash, or at that of the run before.
+	expectsCrash bool
+	isCrashShown *atomic.Bool
 }
 
 // hasFailed is false for a nil command.
@@ -82,7 +86,7 @@ func (a *Agent) RunCommandUntil(ctx context.Context, call *Call, process command
 	if !call.IsCommand {
 		return result, errors.New("a command can run only for a call of run_on_client")
 	}
-	local := &localCommand{argv: process.Argv, isWithheld: func(output []byte) bool {
+	local := &localCommand{argv: process.Argv, expectsCrash: process.ExpectsCrash, isCrashShown: &atomic.Bool{}, isWithheld: func(output []byte) bool {
 		return a.config.CanSendOutput != nil && !a.config.CanSendOutput(process.Argv, output)
 	}}
 	if local.process, err = a.config.Commands.NewCommand(); err != nil {
@@ -97,7 +101,7 @@ func (a *Agent) RunCommandUntil(ctx context.Context, call *Call, process command
 	if process.IsConsole {
 		stopCatchingInterrupts = processgroup.CatchInterrupts()
 	}
-	process.HandleHit = a.gate.newHitHandler(func() uint32 { return a.calls.getSubject(local).Thread })
+	a.observeCrashes(call, local, &process)
 	err = local.process.StartProcess(ctx, process)
 	result.HasStarted = err == nil
 	result.TimedOut = waitForCommand(ctx, local.process, expired)
@@ -115,13 +119,16 @@ func (a *Agent) RunCommandUntil(ctx context.Context, call *Call, process command
 		subject := local.subject
 		if result.Code == 0 || err != nil || ctx.Err() != nil {
 			a.debugger.RemoveSubject(subject)
+			a.restoreFirstCrash(subject.Thread)
 			return
 		}
 		if subject.SetFailure(fmt.Sprint("failed with exit code ", result.Code)); result.TimedOut {
 			subject.SetFailure("timed out")
 		}
 		a.failures.Store(subject.Thread, process)
-		a.debugger.RetainSubject(subject)
+		if a.debugger.RetainSubject(subject); local.final.HasEvidence {
+			a.firstCrashes.LoadOrStore(subject.Thread, firstCrash{subject, process})
+		}
 	})
 	if ctx.Err() != nil {
 		return result, ctx.Err()
@@ -173,6 +180,8 @@ func (t *callTable) listCommands() []*command.Command {
 
 func (t *callTable) finishCommand(local *localCommand, result CommandResult) {
 	final := newRecordedCommand(local.argv, result.Output, result.IsOutputWithheld)
+	hasCrashed := !result.TimedOut && local.process.HasCrashed()
+	final.HasEvidence, final.IsCrashShown = !local.expectsCrash && (hasCrashed || result.TimedOut), hasCrashed && local.isCrashShown.Load()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	delete(t.commandThreads, local.process)

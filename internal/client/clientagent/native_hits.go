@@ -72,7 +72,9 @@ func (g *gate) newHitHandler(getThread func() uint32) breakpoints.HitHandler {
 func (g *gate) addHit(hit *pb.Hit) (released <-chan struct{}) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if released = g.hits.held.HoldHit(hit); g.commands.GetBreakpoints().IsEmpty() && !g.isCurrentStepLocked(hit.StepId) {
+	table := g.commands.GetBreakpoints()
+	canStop := !table.IsEmpty() || g.isCurrentStepLocked(hit.StepId) || hit.Reason == pb.HitReason_HIT_REASON_FAILURE && table.StopsAtFailures()
+	if released = g.hits.held.HoldHit(hit); !canStop {
 		g.hits.held.ReleaseHits([]*pb.Hit{hit})
 		return released
 	}

@@ -30,7 +30,7 @@ func (s *dumpService) GetFailureCut(ctx context.Context, request *pb.BuildReques
 		return nil, err
 	case end == nil:
 		return nil, status.Errorf(codes.FailedPrecondition, "build b-%d has not ended", request.Build)
-	case end.State == pb.BuildState_BUILD_STATE_SUCCEEDED:
+	case end.State == pb.BuildState_BUILD_STATE_SUCCEEDED && end.FailureCut == nil:
 		_, err = requireRunning(access, nil)
 		return nil, status.Errorf(codes.FailedPrecondition, "%s, and only a failed or cancelled build keeps its threads", status.Convert(err).Message())
 	case end.FailureCut == nil:

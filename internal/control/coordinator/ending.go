@@ -59,6 +59,11 @@ func (c *Coordinator) decideEnd(pendingEnd *pb.BuildEnd) {
 	}
 }
 
+// needsCut must follow decideEnd.
+func (c *Coordinator) needsCut() bool {
+	return c.pendingEnd.State != pb.BuildState_BUILD_STATE_SUCCEEDED || c.termination.hasCrashedThreads
+}
+
 // completeEnd adds to pendingEnd what needs the state of every shard. A successor can decide the end from the first
 // shard that it hears of, so this follows the answers to requestLastState.
 func (c *Coordinator) completeEnd() {
@@ -92,9 +97,10 @@ func (c *Coordinator) finishBuild() {
 	logContext, abandonLog := context.WithCancel(c.done)
 	defer abandonLog()
 	var pendingEnd *pb.BuildEnd
+	var needsCut bool
 	c.loop.RunEvent(func() {
 		c.completeEnd()
-		pendingEnd, c.abandonLog = c.pendingEnd.CloneVT(), abandonLog
+		pendingEnd, c.abandonLog, needsCut = c.pendingEnd.CloneVT(), abandonLog, c.needsCut()
 	})
 
 	if pendingEnd.State == pb.BuildState_BUILD_STATE_CANCELLED && !slices.ContainsFunc(c.pool.ListNodes(), mayStoreArtifacts) {
@@ -104,8 +110,10 @@ func (c *Coordinator) finishBuild() {
 	var writers sync.WaitGroup
 	var update *pb.BuildUpdate
 	writers.Go(func() { update = c.writeLastTraceSegment(logContext, pendingEnd) })
-	if pendingEnd.State != pb.BuildState_BUILD_STATE_SUCCEEDED {
+	if needsCut {
 		writers.Go(func() { pendingEnd.FailureCut = c.writeFailureCut(logContext, requestTime) })
+	}
+	if pendingEnd.State != pb.BuildState_BUILD_STATE_SUCCEEDED {
 		defer time.AfterFunc(failedLogTimeout, abandonLog).Stop()
 	}
 	if err := c.saveAllLines(logContext); err != nil {
@@ -171,14 +179,16 @@ func mayStoreArtifacts(node *pb.NodeStatus) bool {
 }
 
 // requestLastState asks the nodes for the log lines and spans that are still on their way, and for their parts of a failure cut.
-// A build that succeeds has none, since each shard's passive state follows them.
+// A build that succeeds has no such lines, since each shard's passive state follows them.
 func (c *Coordinator) requestLastState() {
 	c.debug.EndBuild()
+	nodes := slices.Sorted(maps.Keys(c.members))
+	if c.needsCut() {
+		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_TakeCut{TakeCut: true}}, append(nodes, ids.ClientNode)...)
+	}
 	if c.pendingEnd.State == pb.BuildState_BUILD_STATE_SUCCEEDED {
 		return
 	}
-	nodes := slices.Sorted(maps.Keys(c.members))
-	c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_TakeCut{TakeCut: true}}, append(nodes, ids.ClientNode)...)
 	// A node answers an assignment that has the program with the whole state of its shards, unless it is still recovering them.
 	c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Assignment{Assignment: &pb.Assignment{Program: c.record.Program}}}, nodes...)
 	for _, record := range c.shards {

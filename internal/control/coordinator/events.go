@@ -170,6 +170,9 @@ func (c *Coordinator) applyEvents(node ids.Node, m *member, events *pb.BuildEven
 	if events.FatalError != "" {
 		c.decideEnd(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: events.FatalError})
 	}
+	if events.HasCrashedThreads && c.pendingEnd == nil {
+		c.termination.hasCrashedThreads = true
+	}
 	for _, shardEvents := range events.Shards {
 		// A build that is ending takes only a whole state, which has all unsaved lines and spans (requestLastState),
 		// and the readiness of a moved shard (waitForCutParts).

@@ -12,6 +12,8 @@ type terminationDetector struct {
 	shards     []shardEntry
 	failures   failureList
 	mainResult *pb.ThreadResult
+	// hasCrashedThreads is as in pb.BuildEvents.
+	hasCrashedThreads bool
 	// balances holds, for each shard, the envelopes that the passive states count as sent to it, less those that it has accepted.
 	balances []int64
 }

@@ -47,7 +47,9 @@ func openFailureCut(ctx context.Context, caller Caller, buildStatus *pb.BuildSta
 	if err != nil {
 		return nil, fmt.Errorf("read the cut of the failure of build %s: %w", client.FormatBuildID(build), err)
 	}
-	return newDumpStop(opened), nil
+	stop := newDumpStop(opened)
+	stop.native.variables.cutCaller = caller
+	return stop, nil
 }
 
 func newArtifactReader(caller Caller, build ids.Build, downloadedSize *atomic.Int64) replay.ArtifactReader {

@@ -1,6 +1,7 @@
 package debugger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,6 +67,8 @@ type nativeVariables struct {
 	mutex       sync.Mutex
 	thread, pid uint32
 	session     atomic.Pointer[gdbmi.Session]
+	// cutCaller is the pool from which a failure cut has been read, or nil.
+	cutCaller Caller
 }
 
 // closeGDB does nothing if s is nil. A later query starts another GDB.
@@ -83,12 +86,12 @@ func (s *Stop) openGDB(ctx context.Context, thread *Thread, pid uint32) (*gdbmi.
 	if session := v.session.Load(); session != nil && !session.IsClosed() && v.thread == thread.ID && v.pid == pid {
 		return session, nil
 	}
-	pool, hasPool := s.caller.(clientagent.SessionPool)
-	if !hasPool || s.dump != nil && !s.isFailureCut() {
+	pool, hasPool := cmp.Or(v.cutCaller, s.caller).(clientagent.SessionPool)
+	if !hasPool || s.dump != nil && v.cutCaller == nil {
 		return nil, errors.New("a dump has no memory of native processes")
 	}
 	s.closeGDB()
-	session := gdbmi.StartSession(pool, &pb.SessionStart{Build: s.snapshot.Build, Target: &pb.CommandTarget{Thread: thread.ID, Node: thread.Node}, Pid: pid})
+	session := gdbmi.StartSession(pool, &pb.SessionStart{Build: s.snapshot.Build, Target: &pb.CommandTarget{Thread: thread.ID, Node: thread.CommandNode}, Pid: pid})
 	v.thread, v.pid = thread.ID, pid
 	v.session.Store(session)
 	_, err := session.RunCommand(ctx, "-enable-pretty-printing")

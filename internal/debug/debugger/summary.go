@@ -78,6 +78,8 @@ func (s *Stop) describeCause() string {
 	if s.isFailureCut() {
 		if s.dump.Content.Status.GetState() == pb.BuildState_BUILD_STATE_CANCELLED {
 			return "The build was cancelled"
+		} else if s.dump.Content.Status.GetState() == pb.BuildState_BUILD_STATE_SUCCEEDED {
+			return "The build has succeeded, after a command had failed"
 		}
 		return "The build has failed"
 	}

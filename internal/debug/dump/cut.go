@@ -52,7 +52,15 @@ func OpenFailureCut(ctx context.Context, status *pb.BuildStatus, ref *pb.Artifac
 		}
 		return recording, err
 	})
-	addFailedThreads(content, slices.DeleteFunc(failed, func(recording *pb.ThreadRecording) bool { return recording.GetError() == "" }))
+	failed = slices.DeleteFunc(failed, func(recording *pb.ThreadRecording) bool { return recording.GetError() == "" })
+	for _, part := range parts {
+		for _, crashed := range part.GetCrashedThreads() {
+			if !slices.Contains(cut.FailedThreads, crashed.Info.GetId()) {
+				failed, content.Threads = append(failed, crashed), append(content.Threads, crashed)
+			}
+		}
+	}
+	addFailedThreads(content, failed)
 	for _, thread := range cut.FailedThreads {
 		addUnreachableThread(content.Snapshot, thread, cut.FailureSummaries[thread])
 	}

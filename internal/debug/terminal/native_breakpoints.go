@@ -45,7 +45,15 @@ func (s *shell) selectNativeHit(ctx context.Context) {
 		return
 	}
 	if frames := s.fetchNativeFrames(ctx); len(frames) > 0 {
-		s.frameIndex, s.nativeFrame = -len(frames), frames[0]
+		index := 0
+		if s.stop.GetHit(s.thread).Reason == pb.HitReason_HIT_REASON_FAILURE {
+			// The frames of abort or of a sanitizer have no source.
+			index = max(slices.IndexFunc(frames, func(frame debugger.NativeFrame) bool { return frame.Source != nil || frame.EndsThread }), 0)
+			if frames[index].EndsThread {
+				index = 0
+			}
+		}
+		s.frameIndex, s.nativeFrame = index-len(frames), frames[index]
 	}
 }
 

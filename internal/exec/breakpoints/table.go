@@ -34,7 +34,8 @@ type Locator interface {
 // Table is safe for concurrent use. Its zero value has no breakpoints.
 type Table struct {
 	// current is nil while there are no breakpoints.
-	current atomic.Pointer[version]
+	current         atomic.Pointer[version]
+	stopsAtFailures atomic.Bool
 	// mutex serializes ReplaceBreakpoints.
 	mutex sync.Mutex
 }
@@ -59,6 +60,7 @@ type version struct {
 func (t *Table) ReplaceBreakpoints(set *pb.BreakpointSet, newLocator func(context.Context) Locator, handleStatus func(*pb.BreakpointStatus)) (hasChanged bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.stopsAtFailures.Store(set.GetStopOnFailure())
 	previous, next := t.current.Load(), &version{handleStatus: handleStatus, reportedProblems: map[uint32][]string{}}
 	next.breakpoints = slices.DeleteFunc(slices.Clone(set.GetBreakpoints()), func(breakpoint *pb.Breakpoint) bool { return !breakpoint.IsNative })
 	switch {
@@ -84,6 +86,9 @@ func (v *version) startLocator(newLocator func(context.Context) Locator) {
 
 // IsEmpty reports whether there is no native breakpoint.
 func (t *Table) IsEmpty() bool { return t.current.Load() == nil }
+
+// StopsAtFailures reports whether a debugger wants the hits of crashes.
+func (t *Table) StopsAtFailures() bool { return t.stopsAtFailures.Load() }
 
 // The methods of a version accept nil as their receiver.
 

@@ -53,12 +53,13 @@ type Process struct {
 	IsConsole bool
 	// ConsoleStdout, unless nil, replaces that stdout.
 	ConsoleStdout *os.File
-	// RecordsCrashes makes the calling process the tracer of an in-place command, in order to write a core file
-	// when a process crashes. The command then cannot gain privileges.
+	// RecordsCrashes makes the calling process the tracer of an in-place command, as it is of all others, in order to see its crashes. IsConsole overrides it.
 	RecordsCrashes bool
+	// ExpectsCrash keeps the crashes of the command from HandleHit.
+	ExpectsCrash bool
 	// HandlePrepared, unless nil, is called once the sandbox is ready and only the execution of the program remains.
 	HandlePrepared func()
-	// HandleHit, unless nil, makes the command stop at the native breakpoints of its group.
+	// HandleHit, unless nil, makes the command stop at the native breakpoints of its group, and at its crashes.
 	HandleHit breakpoints.HitHandler
 	// WorkPath is where the process starts: an absolute path, or one relative to the command's working directory.
 	WorkPath string
@@ -84,6 +85,8 @@ type Process struct {
 	// breakpoints is nil if HandleHit is.
 	breakpoints *breakpoints.Table
 	newLocator  func(context.Context) breakpoints.Locator
+	// createDirectory gives an in-place command a directory for core files.
+	createDirectory func() (string, error)
 	// slotCount is 0 if the command holds no slot.
 	slotCount int
 	priority  kernel.Priority
@@ -268,10 +271,9 @@ func (c *Command) startTree(ctx context.Context, process Process) (processTree, 
 	if len(process.Argv) == 0 || process.Argv[0] == "" {
 		return nil, errors.New("argv is empty, expected a program name")
 	}
-	if process.RecordsCrashes {
-		if err := c.ensureDirectory(); err != nil {
-			return nil, err
-		}
+	process.createDirectory = func() (string, error) {
+		err := c.ensureDirectory()
+		return string(c.directory), err
 	}
 	tree, err := c.group.runner.platform.prepareTree(c.directory, process)
 	if err != nil {
@@ -409,6 +411,11 @@ func (c *Command) GetExit() Exit {
 	c.group.runner.mutex.Lock()
 	defer c.group.runner.mutex.Unlock()
 	return c.exit
+}
+
+// HasCrashed reports whether the command has ended by a crash, or has the core file of one of its processes.
+func (c *Command) HasCrashed() bool {
+	return wakeup.IsClosed(c.done) && c.tree != nil && (HasCrashed(c.GetExit()) || c.tree.hasSavedCrashes())
 }
 
 // ReadOutput returns a copy of the output so far, which does not change during a confirmed freeze. For a stream that

@@ -141,13 +141,6 @@ func (f *signalFreezer) stopThreads(t *tracing.Tracer, threads []kernel.ThreadSt
 	return isQuiescent, tids, nil
 }
 
-// hasSanitizer recognizes a process with LeakSanitizer by its terabytes of address space. At its exit, such a process forks
-// a child that attaches to it with ptrace. The child fails if the freezer has seized the process first.
-func hasSanitizer(tid int) bool {
-	const minSize = 2 << 40
-	return kernel.ParseField(kernel.ReadThreadStatus(tid), "VmSize:")<<10 >= minSize
-}
-
 // holdSignalledThreads also stops the threads of f.signalled with ptrace, so that the SIGCONT of a
 // shell's fg does not continue a console command. None of threads may be running.
 func (f *signalFreezer) holdSignalledThreads(t *tracing.Tracer, threads []kernel.ThreadStatus) {

@@ -24,8 +24,8 @@ func (c *Command) ReleaseHold(ctx context.Context) error {
 	return nil
 }
 
-// CrashAdvice says how to get the stack of an in-place command that crashes.
-const CrashAdvice = "To get one, restart its thread in a debugger, or build after `ulimit -c unlimited` with a kernel.core_pattern that names a file"
+// CrashAdvice says how to get the stack of an in-place process that crashes without a tracer.
+const CrashAdvice = "To get one, build after `ulimit -c unlimited` with a kernel.core_pattern that names a file"
 
 // SaveCrashes keeps the core files of an in-place command that has failed, for inspections and ListSavedCores. It must follow Done
 // and precede Close, and may be repeated.

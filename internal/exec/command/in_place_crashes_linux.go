@@ -17,9 +17,7 @@ import (
 	"allstop/internal/exec/command/supervisor"
 )
 
-// Capturing a crash needs a tracer, a signal handler or a core file, and a command can observe each of them. An
-// in-place command therefore writes core files only if the user's RLIMIT_CORE allows it, and has a tracer only
-// with Process.RecordsCrashes. journal/local-crashes.md has the alternatives.
+// An in-place command has the core files of its watcher. For a process that is not watched, the kernel writes one if the user's RLIMIT_CORE allows it.
 
 // HasCrashed reports whether exit.Code is 128 plus the number of a signal whose default action
 // dumps core. A shell whose child has crashed exits with the same code.
@@ -33,12 +31,16 @@ func (p *linuxPlatform) saveInPlaceCrashes(c *Command) (saved []inspector.SavedP
 		return nil, nil
 	}
 	if tree.crashes != nil {
-		return tree.crashes.ListCrashes()
+		if saved, err = tree.crashes.ListCrashes(); len(saved) > 0 {
+			return saved, nil
+		} else if !HasCrashed(c.GetExit()) {
+			err = nil
+		}
 	}
 	var limit unix.Rlimit
 	pattern := kernel.ReadCorePattern()
 	if unix.Getrlimit(unix.RLIMIT_CORE, &limit) != nil || limit.Cur == 0 || pattern.IsForwarded() {
-		return nil, nil
+		return nil, err
 	}
 	directory, isAbsolute := cmp.Or(c.process.WorkPath, "."), filepath.IsAbs(string(pattern))
 	if isAbsolute {
@@ -78,5 +80,5 @@ func describeMissingCore(c *Command) string {
 	if !HasCrashed(c.GetExit()) {
 		return "the command ran on the client, and has left no core file"
 	}
-	return unix.SignalName(unix.Signal(c.GetExit().Code-supervisor.SignalExitBase)) + " left no stack, because the command ran unobserved on the client. " + CrashAdvice
+	return unix.SignalName(unix.Signal(c.GetExit().Code-supervisor.SignalExitBase)) + " left no stack, because the client has not traced the process. " + CrashAdvice
 }

@@ -22,23 +22,6 @@ func runInPlaceUntilEnd(t *testing.T, group *Group, process Process, script stri
 	return string(stdout), command.ListSavedCores()
 }
 
-func TestOnlyACommandThatRecordsCrashesIsTraced(t *testing.T) {
-	t.Parallel()
-	runInPlaceForFreezers(t, func(t *testing.T, group *Group) {
-		const script = "ulimit -c 0; grep -c 'TracerPid:.0$' /proc/self/status; kill -SEGV $$"
-		for range 2 {
-			output, cores := runInPlaceUntilEnd(t, group, Process{WorkPath: t.TempDir(), RecordsCrashes: true}, script)
-			require.Equal(t, "0\n", output)
-			require.Len(t, cores, 1)
-			require.FileExists(t, cores[0].Path)
-
-			output, cores = runInPlaceUntilEnd(t, group, Process{WorkPath: t.TempDir()}, script)
-			require.Equal(t, "1\n", output)
-			require.Empty(t, cores)
-		}
-	})
-}
-
 // The test changes a limit of the process, so it is not parallel.
 func TestKernelCoreFileBelongsToTheCommandThatCrashed(t *testing.T) {
 	var limit unix.Rlimit

@@ -36,6 +36,8 @@ func (t *supervisedTree) prepareInPlace(process Process) error {
 	}
 	request := &supervisor.PrepareRequest{Argv: process.Argv, Env: process.Env, WorkPath: workPath, Session: process.session, Convention: process.Convention}
 	if process.IsConsole {
+		// Ctrl-Z also stops the calling process, which then could not pass that signal on as a tracer.
+		process.RecordsCrashes = false
 		request.ProcessGroupID, process.streams = unix.Getpgrp(), []*os.File{cmp.Or(process.ConsoleStdout, os.Stdout), os.Stderr, os.Stdin}
 	}
 	process.MergesOutput = true
@@ -43,21 +45,25 @@ func (t *supervisedTree) prepareInPlace(process Process) error {
 		return err
 	}
 	t.processGroupID, t.startTime = request.ProcessGroupID, time.Now()
-	if request.IsObserved = process.Observer != nil; !process.RecordsCrashes && !request.IsObserved {
+	if request.IsObserved = process.Observer != nil; !request.IsObserved {
 		t.pendingPreparation = request
-		return t.acquireSupervisor()
+		if err = t.acquireSupervisor(); err == nil && process.RecordsCrashes {
+			t.startLocalWatcher(t.supervisor.inPlaceLauncherTID)
+		}
+		return err
 	}
 	reply, err := t.sendPreparation(request, t.pendingStreams)
 	if t.pendingStreams = nil; err == nil {
 		reply.LauncherTID, reply.NeedsCrashRecorder = t.supervisor.inPlaceLauncherTID, process.RecordsCrashes
 		err = t.startWatcher(reply, workPath, process.Observer)
 	}
-	if !request.IsObserved || !errors.Is(err, intercept.ErrUnavailable) {
+	if !errors.Is(err, intercept.ErrUnavailable) {
 		return err
 	}
 	// The user's own files need no interception, so the command runs on a host that refuses it. Its Observer then gets no path.
 	_ = process.Observer.HandleUnobservable(err)
 	t.releaseResources()
 	*t, process.Observer = supervisedTree{platform: t.platform, directory: t.directory, program: t.program, exit: t.exit}, nil
+	t.breakpoints, t.crashConfig = newTreeBreakpoints(process), t.newCrashConfig(process)
 	return t.prepareInPlace(process)
 }

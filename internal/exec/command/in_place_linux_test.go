@@ -51,7 +51,7 @@ func startInPlace(group *Group, process Process) (*Command, error) {
 }
 
 func startInPlaceScript(t testing.TB, group *Group, script string, env ...string) *Command {
-	command, err := startInPlace(group, Process{Argv: []string{"/bin/sh", "-c", script}, Env: env, WorkPath: t.TempDir()})
+	command, err := startInPlace(group, Process{Argv: []string{"/bin/sh", "-c", script}, Env: env, WorkPath: t.TempDir(), RecordsCrashes: true})
 	require.NoError(t, err)
 	return command
 }
@@ -66,7 +66,7 @@ func runClient(freezer, pool, script string) {
 		panic(err)
 	}
 	group := runner.NewGroup("build")
-	command, err := startInPlace(group, Process{Argv: []string{"/bin/sh", "-c", script}, IsConsole: pool == "console"})
+	command, err := startInPlace(group, Process{Argv: []string{"/bin/sh", "-c", script}, IsConsole: pool == "console", RecordsCrashes: true})
 	if err != nil {
 		panic(err)
 	}

@@ -73,6 +73,7 @@ func (p *linuxPlatform) captureProcesses(ctx context.Context, c *Command, state 
 		}
 	}
 	result.processes, err = inspector.CaptureThreads(threads, registers, state.computeElapsedTime, mappingsName)
+	state.tree.(*supervisedTree).crashes.MarkShownCrash(result.processes)
 	return result, err
 }
 
@@ -134,7 +135,7 @@ func (p *linuxPlatform) saveProcesses(ctx context.Context, c *Command, state *st
 	return saved, nil
 }
 
-// selectProcess returns the process with pid, or the innermost one if pid is 0.
+// selectProcess returns the process with pid. If that is 0, it returns the innermost one, or a live one that has crashed.
 func (c *capture) selectProcess(pid int) (*inspector.CapturedProcess, error) {
 	if len(c.processes) == 0 {
 		return nil, NoProcessError{fmt.Errorf("the command has ended without a core file: %s", cmp.Or(c.notice, "no process has crashed"))}
@@ -143,6 +144,9 @@ func (c *capture) selectProcess(pid int) (*inspector.CapturedProcess, error) {
 	var pids []int
 	for _, process := range c.processes {
 		summaries, pids = append(summaries, process.Summary), append(pids, process.Image.PID)
+		if process.Threads != nil && process.Summary.Signal != "" {
+			pid = cmp.Or(pid, process.Image.PID)
+		}
 	}
 	index := slices.Index(pids, cmp.Or(pid, int(backtrace.ListInnermostFirst(summaries)[0].Pid)))
 	if index < 0 {

@@ -151,7 +151,8 @@ func TestFrozenCommandDoesNotContinueWhenAgentDies(t *testing.T) {
 		if thread.State == kernel.StateInVfork {
 			pids, vforkCount = append(pids, thread.PID), vforkCount+1
 		}
-		if thread.ParentPID == agent.Process.Pid {
+		// The agent traces the launcher thread, which only starts the command.
+		if thread.ParentPID == agent.Process.Pid && kernel.ParseField(kernel.ReadThreadStatus(thread.TID), "TracerPid:") == 0 {
 			supervisorTIDs = append(supervisorTIDs, thread.TID)
 		}
 	}

@@ -50,6 +50,8 @@ type processTree interface {
 	freezeProcesses(thawed, killed <-chan struct{}, confirm func())
 	// hasProcesses is false for a frozen tree whose processes have all exited, even if getExit has not delivered yet.
 	hasProcesses() bool
+	// hasSavedCrashes must follow releaseResources.
+	hasSavedCrashes() bool
 	// applyBreakpoints makes a frozen tree adopt the breakpoints of its group, and step, before it runs again.
 	applyBreakpoints(step *breakpoints.Step)
 	thawProcesses()

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"allstop/internal/exec/command/inspector"
 	"allstop/internal/exec/command/kernel"
 	"allstop/internal/exec/command/supervisor"
 )
@@ -41,7 +42,8 @@ func (p *linuxPlatform) startSupervisor() (*supervisorHandle, error) {
 	if cgroups != nil {
 		s.freezer = &cgroupFreezer{cgroup: s.cgroup}
 	} else {
-		s.freezer = &signalFreezer{supervisorPID: s.process.Process.Pid, isExcluded: hasSanitizer, signalledPIDs: map[int]bool{}}
+		// At its exit, a process with LeakSanitizer forks a child that attaches to it. That fails if the freezer has seized the process first.
+		s.freezer = &signalFreezer{supervisorPID: s.process.Process.Pid, isExcluded: inspector.HasShadowMemory, signalledPIDs: map[int]bool{}}
 	}
 	config := supervisor.Config{Cgroup: s.cgroup, IsIsolated: view != nil, IsInPlace: p.isInPlace}
 	if view != nil {

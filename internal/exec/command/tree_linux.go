@@ -48,8 +48,11 @@ type supervisedTree struct {
 	server *intercept.Server
 	// listenerLease is nil unless the command is in place and has a listener.
 	listenerLease *listenerLease
-	// crashes is nil if the kernel writes the core files, or if none are written.
-	crashes *inspector.CrashRecorder
+	// crashes is nil if the command has no watcher. crashConfig refers to the build until releaseResources.
+	crashes     *inspector.CrashRecorder
+	crashConfig inspector.CrashConfig
+	// watchedLauncherTID is 0 unless a watcher has seized the supervisor's thread.
+	watchedLauncherTID int
 	// stderr is nil if the output is merged. Both are nil if the command uses the caller's streams.
 	stdout, stderr  *outputPipe
 	awaitsOutputEnd bool
@@ -62,7 +65,7 @@ type supervisedTree struct {
 
 func (p *linuxPlatform) prepareTree(directory supervisor.Directory, process Process) (processTree, error) {
 	tree := &supervisedTree{platform: p, directory: directory, program: process.Argv[0], overlay: process.Overlay, volume: process.volume, test: process.Test, exit: make(chan Exit, 1)}
-	tree.breakpoints = newTreeBreakpoints(process)
+	tree.breakpoints, tree.crashConfig = newTreeBreakpoints(process), tree.newCrashConfig(process)
 	prepare := tree.prepareSandboxed
 	if p.isInPlace {
 		prepare = tree.prepareInPlace
@@ -160,7 +163,10 @@ func (t *supervisedTree) prepareSandboxed(process Process) error {
 		if process.HandleRefusal != nil {
 			t.shortages = newShortageWatch(t, process.HandleRefusal, request.ThreadLimits.Command)
 		}
+		reply.NeedsCrashRecorder = process.session == nil
 		return t.startWatcher(reply, request.WorkPath, process.Observer)
+	} else if process.session == nil {
+		t.startLocalWatcher(t.supervisor.findThread(reply.LauncherTID))
 	}
 	return nil
 }
@@ -168,7 +174,7 @@ func (t *supervisedTree) prepareSandboxed(process Process) error {
 func (t *supervisedTree) startProcess(killed <-chan struct{}, freezeRequested wakeup.Signal) error {
 	t.followLauncher()
 	// If the supervisor is gone, receiveReplies notices.
-	_ = t.supervisor.socket.SendMessage(supervisor.Request{Prepare: t.pendingPreparation, Start: true}, t.pendingStreams...)
+	_ = t.supervisor.socket.SendMessage(supervisor.Request{Prepare: t.pendingPreparation, Start: true, IsTraced: t.watchedLauncherTID != 0}, t.pendingStreams...)
 	if t.awaitsOutputEnd {
 		// The supervisor waits until the pipes have no writer.
 		if t.stdout.writer.Close(); t.stderr != nil {
@@ -333,6 +339,7 @@ func (t *supervisedTree) signalProcesses(request supervisor.SignalRequest) {
 }
 
 func (t *supervisedTree) killProcesses() {
+	t.crashes.AbandonCrashes()
 	// If the supervisor is gone, receiveReplies notices.
 	_ = t.supervisor.socket.SendMessage(supervisor.Request{})
 }
@@ -354,6 +361,8 @@ func (t *supervisedTree) readOutput() (stdout, stderr []byte) {
 func (t *supervisedTree) releaseResources() {
 	t.releaseBreakpoints()
 	t.shortages.close()
+	t.crashes.AbandonCrashes()
+	t.crashConfig, t.isSupervisorBroken = inspector.CrashConfig{}, t.isSupervisorBroken || t.isLauncherWatched()
 	if t.hasDaemons {
 		t.tracer.DetachThreads(func(int) bool { return true })
 	}

@@ -25,7 +25,7 @@ type watcher struct {
 	// isObserved is set if the command has an Observer. Without hasListener, the command's
 	// system calls arrive as ptrace stops, so no thread may be detached.
 	isObserved, hasListener bool
-	// crashes is nil if the kernel writes the core files.
+	// crashes is nil for a session, and for an in-place command without Process.RecordsCrashes.
 	crashes *inspector.CrashRecorder
 	// shortages is nil unless the command has a Process.HandleRefusal.
 	shortages *shortageWatch
@@ -38,13 +38,13 @@ const watchOptions = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.P
 func (t *supervisedTree) startWatcher(reply supervisor.Reply, workPath string, observer intercept.Handler) error {
 	w := &watcher{tracer: t.tracer, launcherTID: t.supervisor.findThread(reply.LauncherTID), isObserved: observer != nil, hasListener: reply.HasListener}
 	config := intercept.Config{WorkingDirectory: workPath, Handler: observer, ReleaseThread: w.releaseThread, Test: t.test, LauncherTID: w.launcherTID}
-	watch := &tracing.Watch{LauncherTID: w.launcherTID, KeepsStoppedProcesses: w.isObserved, HandleStop: w.handleStop}
+	watch := &tracing.Watch{LauncherTID: w.launcherTID, KeepsStoppedProcesses: w.isObserved, Options: w.getOptions(), HandleEvent: w.handleEvent, HandleStop: w.handleStop}
 	if w.shortages = t.shortages; w.shortages != nil {
 		w.shortages.extendWatch(watch, &config, w.hasListener)
 	}
 	w.server = intercept.NewServer(config)
 	if reply.NeedsCrashRecorder {
-		t.crashes = inspector.NewCrashRecorder(t.tracer, string(t.directory))
+		t.createCrashRecorder()
 		w.crashes = t.crashes
 	}
 	if w.hasListener {
@@ -71,7 +71,7 @@ func (t *supervisedTree) startWatcher(reply supervisor.Reply, workPath string, o
 	var err error
 	<-t.tracer.SubmitOperation(func() { err = tracing.CallPtrace(unix.PTRACE_SEIZE, w.launcherTID, w.getOptions()) })
 	if err == nil {
-		t.breakpoints.config.WatchOptions = w.getOptions()
+		t.breakpoints.config.WatchOptions, t.watchedLauncherTID = w.getOptions(), w.launcherTID
 		return nil
 	}
 	t.tracer.SetWatch(nil)
@@ -89,6 +89,11 @@ func (w *watcher) getOptions() int {
 		return watchOptions
 	}
 	return watchOptions | unix.PTRACE_O_TRACESECCOMP
+}
+
+// handleEvent implements tracing.Watch.HandleEvent.
+func (w *watcher) handleEvent(stop tracing.Stop) (isHeld bool) {
+	return stop.GetEvent() == unix.PTRACE_EVENT_EXIT && stop.TID != w.launcherTID && w.crashes.HandleExit(stop)
 }
 
 // handleStop implements tracing.Watch.HandleStop.
@@ -112,12 +117,10 @@ func (w *watcher) handleStop(stop tracing.Stop) (isHeld bool) {
 		// Threads cannot inherit PTRACE_O_EXITKILL from the launcher thread, because the supervisor must outlive the agent.
 		_ = unix.PtraceSetOptions(stop.TID, w.getOptions()|unix.PTRACE_O_EXITKILL)
 	case event == 0:
-		if w.isObserved || w.shortages != nil {
-			w.server.UndoInterruption(stop.TID, func() bool {
-				return !kernel.HasSignal(kernel.ReadThreadStatus(stop.TID), "SigCgt:", stop.Status.StopSignal())
-			})
-		}
-		return w.crashes != nil && w.crashes.HandleSignal(stop)
+		w.server.UndoInterruption(stop.TID, func() bool {
+			return !kernel.HasSignal(kernel.ReadThreadStatus(stop.TID), "SigCgt:", stop.Status.StopSignal())
+		})
+		return w.crashes.HandleSignal(stop)
 	}
 	return false
 }
@@ -129,7 +132,7 @@ func (w *watcher) releaseThread(callerTID, innerTID int) error {
 	}
 	w.crashes.RecordFailure(errors.New("the command has used ptrace, so the agent has stopped watching the traced processes"))
 	w.shortages.recordUntracedThread()
-	w.tracer.DetachThreads(func(tid int) bool {
+	w.tracer.LendThreads(callerTID, func(tid int) bool {
 		if innerTID == 0 {
 			return tid == callerTID
 		}

@@ -37,12 +37,16 @@ type retainedCommand struct {
 // RetainSubject keeps an added subject and its files after the Close of its command, within the node's limits.
 func (s *Service) RetainSubject(subject *Subject) {
 	releaseDirectory, err := subject.Command.RetainDirectory()
-	if err != nil {
+	removeSubject := func() {
+		subject.isReleased.Store(true)
 		s.RemoveSubject(subject)
+	}
+	if err != nil {
+		removeSubject()
 		return
 	}
 	release := func() {
-		s.RemoveSubject(subject)
+		removeSubject()
 		releaseDirectory()
 	}
 	go func() {
@@ -53,6 +57,13 @@ func (s *Service) RetainSubject(subject *Subject) {
 		expiryTime := time.Now().Add(RetentionDuration)
 		s.retention.addCommand(retainedCommand{subject.Build, subject.HasTree, subject.Command.MeasureDiskUsage(), expiryTime, release, func() { s.saveReport(subject, expiryTime) }})
 	}()
+}
+
+// RestoreSubject adds a retained subject again that has been removed or replaced, unless it has been released since.
+func (s *Service) RestoreSubject(subject *Subject) {
+	if s.AddSubject(subject); subject.isReleased.Load() {
+		s.RemoveSubject(subject)
+	}
 }
 
 // ExpireSubjects releases retained subjects when they expire or the disk is full, and all of them when ctx ends.

@@ -57,6 +57,8 @@ type Subject struct {
 	RedactArguments func(processes []*pb.NativeProcess) []*pb.NativeProcess
 
 	failure atomic.Value
+	// isReleased is set once the retention of the subject has ended.
+	isReleased atomic.Bool
 }
 
 // SetFailure sets pb.NativeCommand.Failure.

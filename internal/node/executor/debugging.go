@@ -87,6 +87,23 @@ func (e *Executor) ReleaseJob(ctx context.Context, job *Job, hasThreadFailed boo
 	e.Shared.Debugger.RetainSubject(subject)
 }
 
+// HideJob makes debuggers ignore the command of a released job until RestoreJob.
+func (e *Executor) HideJob(job *Job) { e.Shared.Debugger.RemoveSubject(job.subject) }
+
+// RestoreJob does nothing if the node has dropped the command.
+func (e *Executor) RestoreJob(job *Job) { e.Shared.Debugger.RestoreSubject(job.subject) }
+
+// HasCrashed is valid if NeedsRelease is true.
+func (j *Job) HasCrashed() bool { return j.subject.Command.HasCrashed() }
+
+// ExpectsCrash reports whether the command may fail without failing its thread or its test.
+func (j *Job) ExpectsCrash() bool {
+	if j.userRun == nil {
+		return !j.Request.ReportsStderr
+	}
+	return j.userRun.files != nil && j.userRun.files.Hints.TestOptions.GetExpectsCrash()
+}
+
 // KillProcesses returns once the processes of j are dead or ctx has ended. ReleaseJob must still follow.
 func (j *Job) KillProcesses(ctx context.Context) {
 	j.subject.Command.KillProcesses()

@@ -36,6 +36,9 @@ type Job struct {
 	// HasMoved is set if the job's thread has left its first shard, and so cannot move to a free CPU slot.
 	HasMoved bool
 
+	// FollowsShownCrash keeps debuggers from stopping at a crash. The host sets IsCrashShown once one has.
+	FollowsShownCrash, IsCrashShown bool
+
 	// rank orders the jobs that wait for CPU slots. It is 0 for a regeneration, which other jobs wait for.
 	rank uint64
 	// admitted closes when the job may fetch its inputs.

@@ -65,7 +65,7 @@ func (j *Job) recordLostInput(err error) bool {
 
 // startSession adds the observers of job to description. It returns nil for a job that has no tree and is not cached.
 func (e *Executor) startSession(ctx context.Context, job *Job, process *command.Command, description *command.Process) (*fileview.Session, error) {
-	description.HandleHit = e.Host.NewHitHandler(job)
+	description.HandleHit, description.ExpectsCrash = e.Host.NewHitHandler(job), job.FollowsShownCrash || job.ExpectsCrash()
 	if job.userRun != nil {
 		return job.userRun.startSession(ctx, process, description)
 	}

@@ -1,102 +1,240 @@
 package inspector
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/backtrace"
 	"allstop/internal/exec/command/kernel"
+	"allstop/internal/exec/command/supervisor"
 	"allstop/internal/exec/command/tracing"
 )
 
-// CrashRecorder writes the core files of a command's crashed processes, on hosts where
-// the kernel would not write them into the command's directory.
-type CrashRecorder struct {
-	tracer    *tracing.Tracer
-	directory string
-	ctx       context.Context
-	cancel    context.CancelFunc
-	writers   sync.WaitGroup
+// CrashConfig connects a CrashRecorder to its command.
+type CrashConfig struct {
+	Tracer *tracing.Tracer
+	// GetDirectory returns the directory below which core files are written. It is called at the first crash.
+	GetDirectory func() (string, error)
+	// HandleHit may be nil. It gets each crash that the command has not expected, which stays alive until it returns. ctx ends with the command.
+	HandleHit func(ctx context.Context, hit *pb.Hit)
+}
 
-	// mutex is held while a crash is saved.
-	mutex   sync.Mutex
-	crashes []SavedProcess
+// CrashRecorder shows debuggers each process of a command that a signal or a sanitizer is about to end, and then writes its core file.
+// All stops of the tracer are held meanwhile. journal/first-failure.md has the design.
+type CrashRecorder struct {
+	config  CrashConfig
+	ctx     context.Context
+	cancel  context.CancelFunc
+	writers sync.WaitGroup
+	// isExamined has the pids that have crashed or exited. crashedChildren has the signal of the last child of a pid that has
+	// crashed. Only the tracer's thread uses them.
+	isExamined      map[int]bool
+	crashedChildren map[int]unix.Signal
+	// shown is nil unless a call of HandleHit is in progress.
+	shown atomic.Pointer[crash]
+
+	// mutex is held while a crash is shown or saved.
+	mutex sync.Mutex
+	// crashes has the newest ones. expectedCrashes has the first of those in forks, which may be hundreds of death tests.
+	crashes, expectedCrashes []SavedProcess
 	// failure is the last reason why a crash may have no core file.
 	failure error
 }
 
-// NewCrashRecorder returns a recorder that writes below directory. The caller must close it.
-func NewCrashRecorder(t *tracing.Tracer, directory string) *CrashRecorder {
-	r := &CrashRecorder{tracer: t, directory: directory}
+// crash is a process that is about to end.
+type crash struct {
+	pid, parentPID, tid int
+	// signal is 0 for an exit. exitCode is as a shell reports it.
+	signal   unix.Signal
+	exitCode int
+	// isForwarded is set if the process raises the signal of its child, as timeout does.
+	isForwarded bool
+}
+
+// NewCrashRecorder returns a recorder that the caller must close.
+func NewCrashRecorder(config CrashConfig) *CrashRecorder {
+	r := &CrashRecorder{config: config, isExamined: map[int]bool{}, crashedChildren: map[int]unix.Signal{}}
+	r.config.GetDirectory = sync.OnceValues(config.GetDirectory)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	return r
 }
 
 // HandleSignal must run on the tracer's thread. If the signal of stop will dump core, it returns
-// true, saves the process in the background, and then calls Tracer.ReleaseStops.
-func (r *CrashRecorder) HandleSignal(stop tracing.Stop) (isCrash bool) {
+// true, handles the crash in the background, and then calls Tracer.ReleaseStops. r may be nil.
+func (r *CrashRecorder) HandleSignal(stop tracing.Stop) (isHeld bool) {
 	signal := stop.Status.StopSignal()
-	if !IsCrashSignal(signal) {
+	if r == nil || !IsCrashSignal(signal) {
 		return false
 	}
 	status := kernel.ReadThreadStatus(stop.TID)
-	if status == nil || kernel.HasSignal(status, "SigIgn:", signal) || kernel.HasSignal(status, "SigCgt:", signal) {
+	return status != nil && !kernel.HasSignal(status, "SigIgn:", signal) && !kernel.HasSignal(status, "SigCgt:", signal) &&
+		r.beginCrash(&crash{tid: stop.TID, signal: signal, exitCode: supervisor.SignalExitBase + int(signal)}, status)
+}
+
+// HandleExit is HandleSignal for the stop of a thread at its exit, which a sanitizer may have caused.
+func (r *CrashRecorder) HandleExit(stop tracing.Stop) (isHeld bool) {
+	if r == nil {
 		return false
 	}
+	message, err := unix.PtraceGetEventMsg(stop.TID)
+	exit := unix.WaitStatus(message)
+	if err != nil || !exit.Exited() || exit.ExitStatus() == 0 {
+		return false
+	}
+	// Another thread of the process can get here before the one that has called exit_group.
+	_, isForeignCode := findExitingCode(kernel.ThreadStatus{PID: stop.TID, TID: stop.TID})
+	return (isForeignCode || HasShadowMemory(stop.TID)) && r.beginCrash(&crash{tid: stop.TID, exitCode: exit.ExitStatus()}, kernel.ReadThreadStatus(stop.TID))
+}
+
+// beginCrash completes c from status, which is that of its thread.
+func (r *CrashRecorder) beginCrash(c *crash, status []byte) (isHeld bool) {
+	c.pid, c.parentPID = int(kernel.ParseField(status, "Tgid:")), int(kernel.ParseField(status, "PPid:"))
+	// Several threads of a process can crash at once.
+	if r.isExamined[c.pid] || r.ctx.Err() != nil {
+		return false
+	}
+	r.isExamined[c.pid], c.isForwarded = true, c.signal != 0 && r.crashedChildren[c.pid] == c.signal
+	// A program that starts itself, as GoogleTest does for a death test, judges the result itself.
+	isExpected := c.parentPID != r.config.Tracer.SupervisorPID && runSameProgram(c.tid, c.parentPID)
+	if !isExpected {
+		r.crashedChildren[c.parentPID] = c.signal
+	}
 	r.writers.Go(func() {
-		defer r.tracer.ReleaseStops()
+		defer r.config.Tracer.ReleaseStops()
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		if err := r.saveCrashLocked(int(kernel.ParseField(status, "Tgid:")), stop); err != nil {
+		if isExpected && len(r.expectedCrashes) == MaxCoreCount {
+			return
+		}
+		if err := r.handleCrashLocked(c, isExpected); err != nil {
 			r.failure = err
 		}
 	})
 	return true
 }
 
-func (r *CrashRecorder) saveCrashLocked(pid int, stop tracing.Stop) error {
-	tids, err := kernel.ListThreadIDs(pid)
+func runSameProgram(tid, otherTID int) bool {
+	program, err := os.Stat(fmt.Sprintf("/proc/%d/exe", tid))
+	otherProgram, otherErr := os.Stat(fmt.Sprintf("/proc/%d/exe", otherTID))
+	return err == nil && otherErr == nil && os.SameFile(program, otherProgram)
+}
+
+// stopThreads returns the threads of the process of c, which begin with c.tid, and their registers.
+func (r *CrashRecorder) stopThreads(c *crash) (threads []kernel.ThreadStatus, registers map[int]backtrace.Thread, err error) {
+	tids, err := kernel.ListThreadIDs(c.pid)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	threads := []kernel.ThreadStatus{{PID: pid, TID: stop.TID}}
+	threads = []kernel.ThreadStatus{{PID: c.pid, TID: c.tid}}
 	for _, tid := range tids[:min(len(tids), limits.NativeThreadCount)] {
-		thread := kernel.ThreadStatus{PID: pid, TID: tid}
-		if thread.State, err = kernel.ReadThreadState(thread.GetPath()); err == nil && thread.State != kernel.StateExited && tid != stop.TID {
+		thread := kernel.ThreadStatus{PID: c.pid, TID: tid}
+		if thread.State, err = kernel.ReadThreadState(thread.GetPath()); err == nil && thread.State != kernel.StateExited && tid != c.tid {
 			threads = append(threads, thread)
 		}
+	}
+	registers = tracing.ReadRegisters(r.config.Tracer, threads, r.ctx.Done())
+	return slices.DeleteFunc(threads, func(thread kernel.ThreadStatus) bool { return kernel.ReadThreadStatus(thread.TID) == nil }), registers, nil
+}
+
+func (r *CrashRecorder) handleCrashLocked(c *crash, isExpected bool) error {
+	threads, registers, err := r.stopThreads(c)
+	if err != nil || len(threads) == 0 {
+		return err
+	}
+	if c.signal == 0 {
+		index := slices.IndexFunc(threads, isSanitizerExit)
+		if index < 0 {
+			return nil
+		}
+		threads[0], threads[index], c.tid = threads[index], threads[0], threads[index].TID
+	}
+	// An inspection during the hit reads the path of the directory.
+	directory, directoryErr := r.config.GetDirectory()
+	if r.config.HandleHit != nil && !isExpected && !c.isForwarded {
+		r.shown.Store(c)
+		r.config.HandleHit(r.ctx, c.newHit())
+		r.shown.Store(nil)
+	}
+	if err := cmp.Or(r.ctx.Err(), directoryErr); err != nil {
+		return err
 	}
 	if privateSize, sharedSize := kernel.ReadProcessMemory(threads[0], false); privateSize+sharedSize > limits.CoreFileSize {
 		return fmt.Errorf("the process had %d bytes of memory, which exceeds the limit of %d", privateSize+sharedSize, int64(limits.CoreFileSize))
 	}
-	registers := tracing.ReadRegisters(r.tracer, threads, r.ctx.Done())
-	threads = slices.DeleteFunc(threads, func(thread kernel.ThreadStatus) bool { return kernel.ReadThreadStatus(thread.TID) == nil })
 	processes, err := CaptureThreads(threads, registers, func(time.Duration) time.Duration { return 0 }, "smaps")
-	if err != nil || len(processes) == 0 {
+	if err != nil {
 		return err
 	}
 	process := processes[0]
-	// Several threads of a process can crash at once.
-	if slices.ContainsFunc(r.crashes, func(crash SavedProcess) bool { return crash.Image.PID == process.Image.PID }) {
-		return nil
-	}
-	process.Image.Signal = int(stop.Status.StopSignal())
 	process.Summary = SummarizeImage(process.Image)
-	if err := process.WriteCore(r.ctx, r.directory); err != nil {
+	c.markProcess(process)
+	if err := process.WriteCore(r.ctx, directory); err != nil {
 		return err
 	}
-	if r.crashes = append(r.crashes, process.SavedProcess); len(r.crashes) <= MaxCoreCount {
+	if isExpected {
+		r.expectedCrashes = append(r.expectedCrashes, process.SavedProcess)
+		return nil
+	}
+	return r.addCrashLocked(process, c.isForwarded, directory)
+}
+
+func (c *crash) markProcess(process *CapturedProcess) {
+	process.Image.Signal, process.Summary.Signal = int(c.signal), cmp.Or(unix.SignalName(c.signal), sanitizerReport)
+}
+
+func (c *crash) newHit() *pb.Hit {
+	status := kernel.ReadThreadStatus(c.tid)
+	name, _ := kernel.ReadFile(fmt.Sprintf("/proc/%d/comm", c.pid)) // The process may have been killed.
+	cause := "has printed a " + sanitizerReport
+	if c.signal != 0 {
+		cause = fmt.Sprintf("has received %s (%v)", unix.SignalName(c.signal), c.signal)
+	}
+	text := fmt.Sprintf("process %d (%s) %s, and is about to end with exit code %d", kernel.ParseInnerID(status, "NStgid:"), bytes.TrimSuffix(name, []byte("\n")), cause, c.exitCode)
+	return &pb.Hit{
+		Reason: pb.HitReason_HIT_REASON_FAILURE, Text: strings.ToValidUTF8(text, "\uFFFD"), Native: &pb.NativeHit{Tid: uint32(kernel.ParseInnerID(status, "NSpid:"))},
+	}
+}
+
+// MarkShownCrash gives the live process at which a debugger has stopped its cause, and makes the crashed thread its first. r may be nil.
+func (r *CrashRecorder) MarkShownCrash(processes []*CapturedProcess) {
+	if r == nil {
+		return
+	}
+	for _, process := range processes {
+		c := r.shown.Load()
+		if index := slices.IndexFunc(process.Threads, func(thread kernel.ThreadStatus) bool { return c != nil && thread.TID == c.tid }); index >= 0 {
+			c.markProcess(process)
+			process.Threads[0], process.Threads[index] = process.Threads[index], process.Threads[0]
+			process.Image.Threads[0], process.Image.Threads[index] = process.Image.Threads[index], process.Image.Threads[0]
+		}
+	}
+}
+
+func (r *CrashRecorder) addCrashLocked(process *CapturedProcess, isForwarded bool, directory string) error {
+	r.crashes = append(r.crashes, process.SavedProcess)
+	if count := len(r.crashes); isForwarded && count > 1 {
+		// A parent precedes its child.
+		r.crashes[count-2].Summary.ParentPid = process.Summary.Pid
+		r.crashes[count-2], r.crashes[count-1] = r.crashes[count-1], r.crashes[count-2]
+	}
+	if len(r.crashes) <= MaxCoreCount {
 		return nil
 	}
 	oldest := r.crashes[0]
 	r.crashes = r.crashes[1:]
-	root, err := os.OpenRoot(r.directory)
+	root, err := os.OpenRoot(directory)
 	if err != nil {
 		return err
 	}
@@ -104,19 +242,28 @@ func (r *CrashRecorder) saveCrashLocked(pid int, stop tracing.Stop) error {
 	return root.Remove(oldest.CorePath)
 }
 
-// ListCrashes returns the newest crashes, and the last error that may have kept a crash from being saved.
+// ListCrashes returns the newest crashes, or without any the expected ones, and the last error that may have kept a crash from being saved.
 func (r *CrashRecorder) ListCrashes() ([]SavedProcess, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if len(r.crashes) == 0 {
+		return r.expectedCrashes, r.failure
+	}
 	return r.crashes, r.failure
 }
 
-// RecordFailure does nothing if r is nil.
+// RecordFailure does nothing if r is nil. It does not wait for a crash that is being shown.
 func (r *CrashRecorder) RecordFailure(err error) {
-	if r != nil {
-		r.mutex.Lock()
+	if r != nil && r.mutex.TryLock() {
 		defer r.mutex.Unlock()
 		r.failure = err
+	}
+}
+
+// AbandonCrashes must accompany a kill, since SIGKILL does not end a process that is held at its exit. r may be nil.
+func (r *CrashRecorder) AbandonCrashes() {
+	if r != nil {
+		r.cancel()
 	}
 }
 
@@ -124,6 +271,8 @@ func (r *CrashRecorder) RecordFailure(err error) {
 func (r *CrashRecorder) Close() {
 	r.cancel()
 	r.writers.Wait()
+	// A failed command outlives its build, to which the handler refers.
+	r.config.HandleHit = nil
 }
 
 // The stack of a crashed process comes from a core file that the kernel or a CrashRecorder has written.

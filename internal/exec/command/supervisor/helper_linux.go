@@ -148,6 +148,7 @@ func (h *helper) serveRequests() {
 			endJob()
 		}
 		if request.Start {
+			current.isTraced = request.IsTraced
 			close(current.started)
 		}
 	}

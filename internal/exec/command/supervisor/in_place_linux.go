@@ -16,8 +16,7 @@ func handleInterruptions() {
 	signal.Notify(make(chan os.Signal, 1), unix.SIGINT, unix.SIGTERM, unix.SIGHUP)
 }
 
-// prepareTracing answers the PrepareRequest of an in-place command, which precedes the start only if the agent will trace it.
-// The filter lets the agent release a process that the command wants to trace itself.
+// prepareTracing answers the PrepareRequest of an in-place command, which precedes the start only if the command has an observer.
 func (j *job) prepareTracing() {
 	if err := <-j.launcher.SubmitOperation(func() error {
 		return cmp.Or(unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), j.installFilter())

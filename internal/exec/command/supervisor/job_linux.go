@@ -35,6 +35,8 @@ type job struct {
 	volume, detachedVolume *os.File
 	// started and killed close at the agent's request, and done after the last reply.
 	started, killed, done chan struct{}
+	// isTraced is Request.IsTraced once started has closed.
+	isTraced bool
 	// finished delivers the exit of the first process, after awaitOutputEnd has
 	// returned, or the error that kept that process from starting.
 	finished chan Reply
@@ -189,7 +191,7 @@ func (j *job) mountView() error {
 	if j.request.Session != nil {
 		return j.completeSessionView()
 	}
-	j.preparation.NeedsCrashRecorder = !j.canKernelWriteCore()
+	j.preparation.NeedsCrashRecorder = true
 	return nil
 }
 

@@ -176,7 +176,7 @@ func (j *job) canKernelWriteCore() bool {
 func (j *job) limitCoreSize() error {
 	// If core_pattern names a pipe, only the limit 1 keeps the kernel from passing the process's memory to the host's crash handler.
 	limit := unix.Rlimit{Cur: 1, Max: j.limits[unix.RLIMIT_CORE].Max}
-	if j.canKernelWriteCore() {
+	if !j.isTraced && j.canKernelWriteCore() {
 		limit.Cur = limits.CoreFileSize
 	}
 	limit.Cur = min(limit.Cur, limit.Max)

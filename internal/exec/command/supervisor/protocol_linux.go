@@ -29,7 +29,9 @@ type Request struct {
 	CreatesVolume bool
 	Prepare       *PrepareRequest
 	Start         bool
-	Signal        *SignalRequest
+	// IsTraced accompanies Start if the agent writes the core files.
+	IsTraced bool
+	Signal   *SignalRequest
 }
 
 // PrepareRequest is accompanied by the descriptors of stdout and stderr, and then by that of stdin or, with

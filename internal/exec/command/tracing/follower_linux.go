@@ -64,6 +64,12 @@ func (t *Tracer) SeizeThread(tid int) bool {
 
 // resumeThreadLocked ends stop as the follower decides, and returns false if that keeps the thread stopped.
 func (t *Tracer) resumeThreadLocked(stop Stop) bool {
+	if stop.GetEvent() == unix.PTRACE_EVENT_EXIT {
+		t.detachExitingThread(stop.TID)
+		return true
+	} else if t.awaitsLoanLocked(stop.TID) {
+		return false
+	}
 	request := unix.PTRACE_CONT
 	switch resumption := t.follower.PrepareResume(stop, t.detachingTIDs[stop.TID]); {
 	case resumption == ResumeLater:
@@ -75,7 +81,7 @@ func (t *Tracer) resumeThreadLocked(stop Stop) bool {
 		request = unix.PTRACE_LISTEN
 	case resumption == ResumeOneInstruction:
 		request = unix.PTRACE_SINGLESTEP
-	case resumption == ResumeUntilSystemCall, t.watch != nil && t.watch.StopsAtSystemCalls:
+	case resumption == ResumeUntilSystemCall, t.watch.stopsAtSystemCalls(stop.TID):
 		request = unix.PTRACE_SYSCALL
 	}
 	_ = CallPtrace(request, stop.TID, stop.GetPendingSignal()) // This fails if the thread has been killed.

@@ -45,6 +45,10 @@ type Tracer struct {
 	detachingTIDs map[int]bool
 	// exitingTIDs holds the threads that were detached at their exit. Only the tracer's thread uses it.
 	exitingTIDs map[int]bool
+	// borrowers maps each thread that LendThread has released to the thread for which it did.
+	borrowers map[int]int
+	// isHoldingExits is set while a Watch holds a process that has begun to exit.
+	isHoldingExits bool
 	// Only the tracer's thread uses follower.
 	follower Follower
 }
@@ -57,6 +61,12 @@ type Watch struct {
 	KeepsStoppedProcesses bool
 	// StopsAtSystemCalls stops each thread at the entry and the exit of each system call. It needs PTRACE_O_TRACESYSGOOD.
 	StopsAtSystemCalls bool
+	// FollowsSystemCalls, unless nil, selects further threads that stop there. It runs on the tracer's thread.
+	FollowsSystemCalls func(tid int) bool
+	// Options are the ptrace options of the command's threads.
+	Options int
+	// HandleEvent is HandleStop for the stops that deliver no signal, including that of an exit. It precedes the Follower.
+	HandleEvent func(Stop) (isHeld bool)
 	// HandleStop runs on the tracer's thread. If it returns true, all stops are held until a call of ReleaseStops.
 	HandleStop func(Stop) (isHeld bool)
 	// HandleExit, unless nil, runs on the tracer's thread when tid has ended, or has begun to, with status.
@@ -92,6 +102,7 @@ func NewTracer(supervisorPID int) *Tracer {
 	return &Tracer{
 		SupervisorPID: supervisorPID, follower: absentFollower{},
 		hasOperations: wakeup.NewSignal(), interruptResults: map[int]bool{}, detachingTIDs: map[int]bool{}, exitingTIDs: map[int]bool{},
+		borrowers: map[int]int{},
 	}
 }
 
@@ -196,15 +207,17 @@ func (t *Tracer) recordEvent(stop Stop) {
 	t.stops = slices.DeleteFunc(t.stops, func(earlier Stop) bool { return earlier.TID == stop.TID })
 	delete(t.exitingTIDs, stop.TID)
 	t.watch.reportExit(stop)
+	t.reportEventLocked(stop)
 	switch {
 	case !stop.Status.Stopped():
 		t.follower.ForgetThread(stop.TID)
 		delete(t.detachingTIDs, stop.TID)
 	case stop.GetEvent() == unix.PTRACE_EVENT_EXIT:
-		// The thread runs no more user code, and is detached now: the pidfd of a traced zombie is readable before its parent can reap it.
-		t.exitingTIDs[stop.TID] = CallPtrace(unix.PTRACE_DETACH, stop.TID, 0) == nil
-		delete(t.detachingTIDs, stop.TID)
-		t.follower.ForgetThread(stop.TID)
+		if delete(t.detachingTIDs, stop.TID); t.isHoldingExits {
+			t.stops = append(t.stops, stop)
+		} else {
+			t.detachExitingThread(stop.TID)
+		}
 	case t.follower.HandleStop(stop):
 		t.stops = append(t.stops, Stop{stop.TID, interruptionStatus})
 	case t.watch != nil && t.watch.HandleStop(stop):
@@ -216,10 +229,36 @@ func (t *Tracer) recordEvent(stop Stop) {
 	}
 }
 
+// reportEventLocked calls Watch.HandleEvent.
+func (t *Tracer) reportEventLocked(stop Stop) {
+	if t.watch == nil || !stop.Status.Stopped() || stop.GetPendingSignal() != 0 {
+		return
+	}
+	isExit := stop.GetEvent() == unix.PTRACE_EVENT_EXIT
+	if isExit {
+		t.reclaimThreadsLocked(stop.TID)
+	}
+	if t.watch.HandleEvent(stop) {
+		t.holdCount, t.isHoldingExits = t.holdCount+1, t.isHoldingExits || isExit
+	}
+}
+
+// detachExitingThread takes a thread that runs no more user code. The pidfd of a traced zombie is readable before its parent can reap it.
+func (t *Tracer) detachExitingThread(tid int) {
+	t.exitingTIDs[tid] = CallPtrace(unix.PTRACE_DETACH, tid, 0) == nil
+	t.follower.ForgetThread(tid)
+}
+
+// stopsAtSystemCalls is false if w is nil.
+func (w *Watch) stopsAtSystemCalls(tid int) bool {
+	return w != nil && tid != w.LauncherTID && (w.StopsAtSystemCalls || w.FollowsSystemCalls != nil && w.FollowsSystemCalls(tid))
+}
+
 // endStops resumes the stopped threads, unless holdCount is above 0.
 func (t *Tracer) endStops() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.isHoldingExits = t.isHoldingExits && t.holdCount > 0
 	// The follower may keep one thread stopped until another has been resumed.
 	for stopCount := 0; t.holdCount == 0 && stopCount != len(t.stops); {
 		stopCount = len(t.stops)
@@ -231,7 +270,7 @@ func (t *Tracer) endStops() {
 // receives its pending signal, or stays in its group stop.
 func (t *Tracer) endStopLocked(stop Stop) {
 	request := unix.PTRACE_CONT
-	if t.watch != nil && t.watch.StopsAtSystemCalls && stop.TID != t.watch.LauncherTID {
+	if t.watch.stopsAtSystemCalls(stop.TID) {
 		request = unix.PTRACE_SYSCALL
 	}
 	isGroupStop := stop.IsGroupStop()
@@ -267,17 +306,17 @@ func (t *Tracer) ReleaseStops() <-chan struct{} {
 }
 
 // InterruptThreads requests a ptrace stop of each of tids. The caller must repeat it for a thread that is still
-// running, because execve can give that tid to an untraced thread. If there is no watch and isExcluded is not nil, a
-// thread for which isExcluded returns true is not seized, and is recorded as untraceable.
+// running, because execve can give that tid to an untraced thread. If isExcluded is not nil, a thread that has
+// been lent, or for which it returns true, is not seized, and is recorded as untraceable.
 func (t *Tracer) InterruptThreads(tids []int, isExcluded func(tid int) bool) (done <-chan struct{}) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	interruptResults, checksExclusion := t.interruptResults, t.watch == nil && isExcluded != nil
+	interruptResults := t.interruptResults
 	return t.submitOperationLocked(func() {
 		for _, tid := range tids {
-			isInterrupted, exists := false, true
-			// Only this thread writes interruptResults.
-			if !checksExclusion || interruptResults[tid] || t.follower.IsFollowing(tid) || !isExcluded(tid) {
+			isInterrupted, exists := unix.PtraceInterrupt(tid) == nil, true
+			// The borrower of a thread may be about to attach. Only this thread writes borrowers.
+			if !isInterrupted && (isExcluded == nil || t.exitingTIDs[tid] || t.borrowers[tid] == 0 && !isExcluded(tid)) {
 				isInterrupted, exists = t.interruptThread(tid)
 			}
 			if exists {

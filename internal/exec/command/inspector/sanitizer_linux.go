@@ -1,0 +1,61 @@
+package inspector
+
+import (
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"allstop/internal/exec/backtrace"
+	"allstop/internal/exec/command/kernel"
+)
+
+// A sanitizer ends its process after a report with a system call in its own code, whereas a program exits through the C library.
+
+// sanitizerReport replaces the name of a signal in pb.NativeProcess.
+const sanitizerReport = "sanitizer report"
+
+// HasShadowMemory recognizes the process of tid as one with a sanitizer other than UBSan by its terabytes of address space.
+func HasShadowMemory(tid int) bool {
+	const minSize = 2 << 40
+	return kernel.ParseField(kernel.ReadThreadStatus(tid), "VmSize:")<<10 >= minSize
+}
+
+// findExitingCode returns the mapping from which the stopped thread has called exit_group, unless that is the C library.
+func findExitingCode(thread kernel.ThreadStatus) (_ backtrace.Mapping, isFound bool) {
+	// The first word is the number of the call, and the last one the program counter.
+	call, _ := kernel.ReadFile(thread.GetPath() + "syscall") // The thread may have been killed.
+	words := strings.Fields(string(call))
+	if len(words) == 0 || words[0] != strconv.Itoa(unix.SYS_EXIT_GROUP) {
+		return backtrace.Mapping{}, false
+	}
+	address, _ := strconv.ParseUint(words[len(words)-1], 0, 64)
+	listing, _ := kernel.ReadFile(thread.GetPath() + "maps")
+	for _, mapping := range backtrace.ParseMappings(string(listing)) {
+		if mapping.Start <= address && address < mapping.End {
+			return mapping, path.IsAbs(mapping.Path) && !strings.HasPrefix(path.Base(mapping.Path), "libc.so")
+		}
+	}
+	return backtrace.Mapping{}, false
+}
+
+// isSanitizerExit reports whether a sanitizer's runtime has called exit_group in the stopped thread.
+func isSanitizerExit(thread kernel.ThreadStatus) bool {
+	mapping, isFound := findExitingCode(thread)
+	if !isFound {
+		return false
+	}
+	if program, _ := os.Readlink(thread.GetPath() + "exe"); program != mapping.Path {
+		return slices.ContainsFunc([]string{"san.so", "libclang_rt."}, func(part string) bool { return strings.Contains(path.Base(mapping.Path), part) })
+	}
+	file, err := os.Open(thread.GetPath() + "exe")
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	// A Go program with the race detector has such a runtime, but makes all its system calls itself.
+	return ReadMentions(file)&(mentionsSanitizer|mentionsGo) == mentionsSanitizer
+}

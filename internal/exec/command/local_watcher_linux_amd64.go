@@ -1,0 +1,247 @@
+package command
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"regexp"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"allstop/internal/exec/command/inspector"
+	"allstop/internal/exec/command/kernel"
+	"allstop/internal/exec/command/tracing"
+	"allstop/internal/exec/intercept"
+)
+
+const (
+	localWatchOptions = watchOptions | unix.PTRACE_O_TRACEEXEC
+	// maxFollowedCallCount bounds the time that the stops at its system calls add to one thread, at a few seconds. The thread is then released.
+	maxFollowedCallCount = 100_000
+)
+
+// localWatcher traces a command that has neither a PID namespace nor a seccomp filter, in order to see its crashes. A filter would
+// need no_new_privs, under which sudo fails. The watcher instead releases a process before it could notice its tracer:
+//
+//   - A program that gains privileges is executed again without the tracer.
+//   - A program that has inspector.MentionsTracing, in its file, arguments or environment, stops at each system call. The target of
+//     its ptrace is lent to it, and a process whose status file it opens is released.
+//
+// Only the tracer's thread uses it, except for isFollowed.
+type localWatcher struct {
+	tracer      *tracing.Tracer
+	crashes     *inspector.CrashRecorder
+	server      *intercept.Server
+	launcherTID int
+	// isFollowed has the tids that stop at system calls, and callCounts the number of their calls.
+	isFollowed sync.Map
+	callCounts map[int]int
+	// isCreatingTracer has the threads that are in a clone with CLONE_UNTRACED.
+	isCreatingTracer map[int]bool
+	// reexecutions is indexed by tid.
+	reexecutions map[int]*reexecution
+}
+
+// startLocalWatcher must precede the start of the command by the supervisor's thread launcherTID.
+func (t *supervisedTree) startLocalWatcher(launcherTID int) {
+	t.createCrashRecorder()
+	w := &localWatcher{
+		tracer: t.tracer, crashes: t.crashes, server: intercept.NewServer(intercept.Config{}), launcherTID: launcherTID,
+		callCounts: map[int]int{}, isCreatingTracer: map[int]bool{}, reexecutions: map[int]*reexecution{},
+	}
+	t.tracer.SetWatch(&tracing.Watch{
+		LauncherTID: launcherTID, Options: localWatchOptions, FollowsSystemCalls: w.followsSystemCalls, HandleEvent: w.handleEvent, HandleStop: w.handleStop,
+	})
+	var err error
+	<-t.tracer.SubmitOperation(func() { err = tracing.CallPtrace(unix.PTRACE_SEIZE, launcherTID, localWatchOptions) })
+	if err != nil {
+		t.tracer.SetWatch(nil)
+		t.crashes.RecordFailure(fmt.Errorf("the agent may not trace the command: %w", err))
+		return
+	}
+	t.breakpoints.config.WatchOptions, t.watchedLauncherTID = localWatchOptions, launcherTID
+}
+
+func (w *localWatcher) followsSystemCalls(tid int) bool {
+	_, isFollowed := w.isFollowed.Load(tid)
+	return isFollowed || w.reexecutions[tid] != nil
+}
+
+// handleStop implements tracing.Watch.HandleStop.
+func (w *localWatcher) handleStop(stop tracing.Stop) (isHeld bool) {
+	if stop.GetPendingSignal() == 0 || stop.TID == w.launcherTID {
+		return false
+	}
+	w.server.UndoInterruption(stop.TID, func() bool {
+		return !kernel.HasSignal(kernel.ReadThreadStatus(stop.TID), "SigCgt:", stop.Status.StopSignal())
+	})
+	return w.crashes.HandleSignal(stop)
+}
+
+// handleEvent implements tracing.Watch.HandleEvent.
+func (w *localWatcher) handleEvent(stop tracing.Stop) (isHeld bool) {
+	switch tid, event := stop.TID, stop.GetEvent(); {
+	case tid == w.launcherTID:
+	case event == unix.PTRACE_EVENT_EXEC:
+		return w.handleExecution(tid)
+	case event == unix.PTRACE_EVENT_EXIT:
+		w.isFollowed.Delete(tid)
+		delete(w.reexecutions, tid)
+		return w.crashes.HandleExit(stop)
+	case event == unix.PTRACE_EVENT_STOP && !stop.IsGroupStop():
+		// Threads cannot inherit PTRACE_O_EXITKILL from the launcher thread, because the supervisor must outlive the agent.
+		_ = unix.PtraceSetOptions(tid, localWatchOptions|unix.PTRACE_O_EXITKILL)
+		w.server.UndoInterruption(tid, func() bool { return true })
+		// This is also the first stop of a new thread, which can precede the event in its parent.
+		if len(w.callCounts) > 0 && !w.followsSystemCalls(tid) {
+			return w.classifyProgram(tid)
+		}
+	case stop.IsSystemCall():
+		w.handleSystemCall(stop)
+	}
+	return false
+}
+
+func (w *localWatcher) handleExecution(tid int) (isHeld bool) {
+	// The next command of an in-place supervisor has the same launcher thread.
+	w.tracer.LendThread(w.launcherTID, w.launcherTID)
+	w.isFollowed.Delete(tid)
+	if mayGainPrivileges(fmt.Sprintf("/proc/%d/exe", tid)) {
+		w.reexecutions[tid] = newReexecution(tid)
+		return false
+	}
+	return w.classifyProgram(tid)
+}
+
+// mayGainPrivileges is also true for a program that cannot be read, since the kernel then hides its file.
+func mayGainPrivileges(path string) bool {
+	info, err := os.Stat(path)
+	if err != nil {
+		return errors.Is(err, fs.ErrPermission)
+	}
+	_, err = unix.Getxattr(path, "security.capability", nil)
+	return err == nil || info.Mode()&(fs.ModeSetuid|fs.ModeSetgid) != 0
+}
+
+// classifyProgram adds tid to isFollowed if that applies. If it returns true, that happens in the background, followed by ReleaseStops.
+func (w *localWatcher) classifyProgram(tid int) (isHeld bool) {
+	directory := fmt.Sprintf("/proc/%d/", tid)
+	info, err := os.Stat(directory + "exe")
+	if err != nil {
+		return false
+	}
+	// These reads fail if the thread has been killed.
+	arguments, _ := kernel.ReadFile(directory + "cmdline")
+	environment, _ := kernel.ReadFile(directory + "environ")
+	_, preload, _ := bytes.Cut(environment, []byte("LD_PRELOAD="))
+	preload, _, _ = bytes.Cut(preload, []byte{0})
+	applyMentions := func(found inspector.Mentions) {
+		if (found|inspector.FindMentions(arguments)|inspector.FindMentions(preload))&inspector.MentionsTracing != 0 {
+			w.isFollowed.Store(tid, true)
+		}
+	}
+	if found, isKnown := inspector.LookUpMentions(info); isKnown {
+		applyMentions(found)
+		return false
+	}
+	go func() {
+		defer w.tracer.ReleaseStops()
+		if file, err := os.Open(directory + "exe"); err == nil {
+			defer file.Close()
+			applyMentions(inspector.ReadMentions(file))
+		}
+	}()
+	return true
+}
+
+func (w *localWatcher) handleSystemCall(stop tracing.Stop) {
+	tid := stop.TID
+	call, isKnown := stop.ReadSystemCall()
+	if pending := w.reexecutions[tid]; pending != nil {
+		if !isKnown || pending.advanceCalls(call) {
+			delete(w.reexecutions, tid)
+			w.releaseThread(tid, tid, "gains privileges")
+		}
+		return
+	}
+	if !w.followsSystemCalls(tid) {
+		return
+	}
+	if !isKnown || w.callCounts[tid] >= maxFollowedCallCount {
+		w.releaseProcess(tid, tid, "may use ptrace, and has made too many system calls")
+		return
+	}
+	if !call.IsEntry {
+		if w.isCreatingTracer[tid] && call.NumberOrResult > 0 {
+			// LeakSanitizer's tracer waits for its parent.
+			w.tracer.AdoptThread(w.findThread(tid, int(call.NumberOrResult)))
+		}
+		delete(w.isCreatingTracer, tid)
+		return
+	}
+	w.callCounts[tid]++
+	switch arguments := call.Arguments; call.NumberOrResult {
+	case unix.SYS_CLONE:
+		w.isCreatingTracer[tid] = arguments[0]&unix.CLONE_UNTRACED != 0
+	case unix.SYS_PTRACE:
+		switch arguments[0] {
+		case unix.PTRACE_TRACEME:
+			w.releaseThread(tid, tid, "has another tracer")
+		case unix.PTRACE_ATTACH, unix.PTRACE_SEIZE:
+			w.releaseThread(w.findThread(tid, int(int32(arguments[1]))), tid, "has another tracer")
+		}
+	case unix.SYS_OPEN:
+		w.handleOpen(tid, arguments[0])
+	case unix.SYS_OPENAT:
+		w.handleOpen(tid, arguments[1])
+	}
+}
+
+var statusPathPattern = regexp.MustCompile(`^/proc/(?:self|thread-self|(\d+))/status\x00`)
+
+func (w *localWatcher) handleOpen(tid int, pathAddress uint64) {
+	path := make([]byte, 32)
+	size, _ := unix.PtracePeekData(tid, uintptr(pathAddress), path) // The path may end just before an unmapped page.
+	if match := statusPathPattern.FindSubmatch(path[:size]); match != nil {
+		target := tid
+		if innerPID, err := strconv.Atoi(string(match[1])); err == nil {
+			target = w.findThread(tid, innerPID)
+		}
+		w.releaseProcess(target, tid, "has been asked whether it is traced")
+	}
+}
+
+// findThread returns the thread of the command that callerTID knows as innerTID, or 0.
+func (w *localWatcher) findThread(callerTID, innerTID int) int {
+	if kernel.ParseInnermostID(kernel.ReadThreadStatus(callerTID)) == callerTID {
+		return innerTID
+	}
+	threads, _ := kernel.ListDescendantThreads(w.tracer.SupervisorPID) // After an error, the call of the command fails.
+	for _, thread := range threads {
+		if kernel.ParseInnermostID(kernel.ReadThreadStatus(thread.TID)) == innerTID {
+			return thread.TID
+		}
+	}
+	return 0
+}
+
+// releaseThread detaches tid before callerTID continues. reason completes a sentence about the process of tid.
+func (w *localWatcher) releaseThread(tid, callerTID int, reason string) {
+	w.crashes.RecordFailure(errors.New("the agent has stopped watching a process that " + reason))
+	w.tracer.LendThread(tid, callerTID)
+}
+
+// releaseProcess is releaseThread for all threads of the process of tid.
+func (w *localWatcher) releaseProcess(tid, callerTID int, reason string) {
+	tids, _ := kernel.ListThreadIDs(tid) // The process may have exited.
+	for _, tid := range tids {
+		// A thread in vfork cannot stop until its child, which may be the caller, has executed a program.
+		if state, err := kernel.ReadThreadState(kernel.ThreadStatus{PID: tid, TID: tid}.GetPath()); err == nil && state != kernel.StateInVfork && state != kernel.StateExited {
+			w.releaseThread(tid, callerTID, reason)
+		}
+	}
+}

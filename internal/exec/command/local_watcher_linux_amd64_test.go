@@ -1,0 +1,109 @@
+package command
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
+	"allstop/test/harness/knownbug"
+)
+
+func TestInPlaceCrashesHaveCoreFilesOnlyIfRecorded(t *testing.T) {
+	runInPlaceForFreezers(t, func(t *testing.T, group *Group) {
+		const script = `ulimit -c 0; for name in SEGV BUS; do timeout 100 sh -c "kill -$name \$\$" & done; wait; exit 1`
+		// The commands share their supervisor.
+		for range 2 {
+			directory := t.TempDir()
+			_, cores := runInPlaceUntilEnd(t, group, Process{WorkPath: directory, RecordsCrashes: true}, script)
+			require.GreaterOrEqual(t, len(cores), 2)
+			require.FileExists(t, cores[0].Path)
+			require.NoFileExists(t, directory+"/core")
+			_, cores = runInPlaceUntilEnd(t, group, Process{WorkPath: directory}, script)
+			require.Empty(t, cores)
+		}
+	})
+}
+
+// Each script is followed by a crash, which must still leave a core file.
+func TestInPlaceCommandDoesNotNoticeItsTracer(t *testing.T) {
+	t.Parallel()
+	const compile = `cc -w -x c - -o subject`
+	for name, test := range map[string]struct{ program, script, expected string }{
+		"own status":    {"grep", `grep TracerPid /proc/self/status`, "TracerPid:\t0\n"},
+		"other status":  {"grep", `env sh -c 'grep TracerPid /proc/$$/status; :'`, "TracerPid:\t0\n"},
+		"strace":        {"strace", `strace -f -e trace=chdir sh -c '(cd /)' 2>&1`, `chdir("/")`},
+		"gdb":           {"gdb", `gdb -nx -batch -ex run --args sh -c 'kill -SEGV $$'`, "Program received signal SIGSEGV"},
+		"leak check":    {"cc", `echo 'int main() { return 0; }' | ` + compile + ` -fsanitize=address && ./subject && echo checked`, "checked"},
+		"two checks":    {"cc", `echo 'int main() { return __lsan_do_recoverable_leak_check(); }' | ` + compile + ` -fsanitize=leak && ./subject && echo checked`, "checked"},
+		"many calls":    {"cc", `echo 'int main() { for (int i = 0; i < 2000000; i++) getppid(); }' | ` + compile + ` -fsanitize=leak && ./subject && echo checked`, "checked"},
+		"static":        {"cc", `echo 'int main() { return ptrace(0, 0, 0, 0); }' | ` + compile + ` -static && ./subject && echo traced`, "traced"},
+		"ignored child": {"cc", `echo 'int main() { if (fork()) return epoll_wait(epoll_create(1), malloc(99), 1, 300); usleep(50000); }' | ` + compile + ` && ./subject && echo waited`, "waited"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			harness.SkipWithoutPrograms(t, test.program)
+			if name == "many calls" {
+				harness.SkipUnlessLong(t)
+			}
+			directory := t.TempDir()
+			require.NoError(t, os.WriteFile(directory+"/script", []byte(test.script+"; kill -SEGV $$"), 0o644))
+			output, cores := runInPlaceUntilEnd(t, newInPlaceGroup(t, FreezerAuto), Process{WorkPath: directory, RecordsCrashes: true}, "exec sh script")
+			require.Contains(t, output, test.expected)
+			require.Len(t, cores, 1)
+		})
+	}
+}
+
+func TestInPlaceLeakChecksPassDuringFreezes(t *testing.T) {
+	harness.SkipWithoutPrograms(t, "cc")
+	runInPlaceForFreezers(t, func(t *testing.T, group *Group) {
+		command := startInPlaceScript(t, group, `echo 'int main() { return 0; }' | cc -fsanitize=leak -x c - && for i in $(seq 10); do ./a.out || exit 1; done`)
+		freezeUntilDone(t, group, command)
+		waitForSuccess(t, command)
+	})
+}
+
+func TestInPlaceProgramThatCallsPtraceByItsNumber(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "cc")
+	const script = `echo 'int main() { return syscall(101, 0, 0, 0, 0); }' | cc -w -x c - && ./a.out; echo $?`
+	group := newInPlaceGroup(t, FreezerAuto)
+	output, _ := runInPlaceUntilEnd(t, group, Process{WorkPath: t.TempDir()}, script)
+	require.Equal(t, "0\n", output)
+	output, _ = runInPlaceUntilEnd(t, group, Process{WorkPath: t.TempDir(), RecordsCrashes: true}, script)
+	knownbug.ExpectFailure(t, "crashes-1", "0\n", output)
+}
+
+func TestSetuidProgramGainsItsPrivilegesUnderTheTracer(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "cc")
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give a program to another user")
+	}
+	const source = `int main(int count, char **arguments, char **variables) {
+		char name[16];
+		prctl(16, name);
+		printf("%d %s %d %s [%s] %s\n", geteuid(), name, count, arguments[0], arguments[1], variables[0]);
+	}`
+	directory := harness.CreateSearchableDirectory(t)
+	setup := exec.Command("sh", "-ec", `cc -w -include stdio.h -x c - -o readable; cp readable hidden; chown 65533 readable hidden; chmod 4755 readable; chmod 4111 hidden; ln -s hidden link; cp "$0" client`, getExecutable(t))
+	setup.Dir, setup.Stdin = directory, strings.NewReader(source)
+	harness.RunCommand(t, setup).RequireSuccess(t)
+	const script = `for name in ./readable "$PWD/hidden" ./link; do env -i A=b "$name" 'c d'; done`
+	runAsUser := func(command *exec.Cmd) string {
+		command.Dir, command.SysProcAttr = directory, &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 65534, Gid: 65534}}
+		return harness.RunCommand(t, command).RequireSuccess(t)
+	}
+	expected := runAsUser(exec.Command("sh", "-c", script))
+	if !strings.HasPrefix(expected, "65533 ") {
+		t.Skip("this file system or process ignores the setuid bit")
+	}
+	client := exec.Command(filepath.Join(directory, "client"), FreezerSignal, "", script)
+	client.Env = append(os.Environ(), roleVariable+"=client")
+	require.Equal(t, expected, runAsUser(client))
+}
