@@ -251,3 +251,27 @@ func TestKilledDebuggerLeavesNoTrapInAStep(t *testing.T) {
 	require.Equal(t, "succeeded", cluster.WaitForBuild(build).State)
 	require.Equal(t, "0\n1\n2\n", e2e.ReadFile(directory+"/first"))
 }
+
+// A cached command stays traced between the breakpoints.
+func TestBreakpointIsRemovedAtItsHitAndSetAgain(t *testing.T) {
+	t.Parallel()
+	directory, ctx := writeParserProject(t), harness.NewContext(t)
+	e := launchParser(t, harness.BorrowCluster(t), directory, dapclient.Object{"program": directory + "/build.star", "params": dapclient.Object{"arguments": ""}}, dap.SourceBreakpoint{Line: 9})
+	stop, _ := e.waitForHit(9, -1)
+	for range 3 {
+		e.replaceBreakpoints()
+		e.continueBuild()
+		for isSleeping := false; !isSleeping; {
+			require.NoError(t, e.CallAdapter(ctx, "pause", dapclient.Object{"threadId": stop.ThreadId}, nil))
+			_, err := e.WaitForStop(ctx)
+			require.NoError(t, err)
+			frames, err := e.GetStack(ctx, stop.ThreadId)
+			require.NoError(t, err)
+			if isSleeping = strings.Contains(fmt.Sprint(frames), "usleep"); isSleeping {
+				e.replaceBreakpoints(dap.SourceBreakpoint{Line: 9})
+			}
+			e.continueBuild()
+		}
+		e.waitForHit(9, -1)
+	}
+}

@@ -220,8 +220,12 @@ func (f *Follower) PrepareResume(stop tracing.Stop, isDetaching bool) tracing.Re
 	t.recordStop(stop)
 	resumption := f.chooseResumption(t, stop, isDetaching)
 	if resumption != tracing.ResumeLater && !stop.IsGroupStop() {
-		if t.isRunning, t.isInExecution = true, false; t.process != nil && resumption != tracing.ResumeUnfollowed {
+		if t.isRunning, t.isInExecution = true, false; t.process != nil {
 			t.watchSignalMask(stop)
+		}
+		// A watch keeps a released thread traced, so it can be followed again at another address.
+		if t.process != nil && t.process.isReleased {
+			t.passedTrap = 0
 		}
 	}
 	return resumption
