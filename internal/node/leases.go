@@ -51,6 +51,7 @@ func (t *threadRun) takePlacement(selector map[string]string) (*pb.ThreadImage, 
 	}
 	earlierAnswer := l.unused
 	err := t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{waiters: &l.waiters, isMet: func() bool {
+		l.discardRetiredPlacements(b.shards.table)
 		isAnswered := l.hasPlacement() || l.unused != earlierAnswer && l.unused.Refusal != ""
 		if !isAnswered && !l.isRequested {
 			l.requestPlacements(b.link, selector)

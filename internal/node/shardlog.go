@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"time"
 
-	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/language/interpreter/guard"
 	"allstop/internal/store/eventlog"
@@ -98,7 +97,7 @@ func (h *shardHost) activateLog() {
 			h.set.inheritCommands(h.inherited)
 			h.inherited = nil
 		}
-		if h.id == ids.MainShard {
+		if h.set.isMainShard(h.id) {
 			h.applyEffects(h.shard.StartMain())
 		}
 		h.applyEffects(h.shard.SetOpen(h.isOpen()))

@@ -153,7 +153,7 @@ func (s *shardSet) applyRecord(record *pb.Shard) {
 			host = nil
 		}
 	}
-	if active.GetGeneration() > s.retainedImages[id].generation {
+	if record.IsRetired || active.GetGeneration() > s.retainedImages[id].generation {
 		delete(s.retainedImages, id)
 	}
 	// A record may be older than the fence that has released its generation.

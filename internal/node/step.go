@@ -84,7 +84,7 @@ func (t *thread) beginEntryStep(isFirstRun bool) {
 		return
 	case step != nil && (ids.Thread(step.Thread) == t.id && step.Id != t.stepID || b.stepper == t || isFirstRun && step.Id == t.image.EntryStepId):
 		t.stepID, b.stepper = step.Id, t
-	case isFirstRun && t.id == ids.MainThread && b.breakpoints.GetStopOnEntry():
+	case isFirstRun && t.id == ids.MainThread && t.host.id == ids.MainShard && b.breakpoints.GetStopOnEntry():
 		t.stepID = entryStepID
 	default:
 		return

@@ -741,7 +741,7 @@ func (x *NodeStatus) GetIsAbsent() bool {
 // selector, share one event log, and move between nodes together.
 type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Dense, from 0. Shard 0 holds main.
+	// Dense, from 0.
 	Id       uint32            `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
 	Selector map[string]string `protobuf:"bytes,2,rep,name=selector" json:"selector,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The newest configuration. The owner is absent while no node can take the shard.
@@ -749,6 +749,8 @@ type Shard struct {
 	// The newest configuration under which effects may have been released, which recovery reads.
 	// Absent if there was none. The owner releases effects only while its generation equals current's.
 	Active *LogConfiguration `protobuf:"bytes,4,opt,name=active" json:"active,omitempty"`
+	// The threads of the shard have been discarded after a loss, and it has no other field but id. The first other shard holds main.
+	IsRetired bool `protobuf:"varint,60,opt,name=is_retired,json=isRetired" json:"is_retired,omitempty"`
 	// Present while the owner is to hand the shard over.
 	Handover *Handover `protobuf:"bytes,5,opt,name=handover" json:"handover,omitempty"`
 	// The node from which the shard was last handed over to a smaller one.
@@ -813,6 +815,13 @@ func (x *Shard) GetActive() *LogConfiguration {
 		return x.Active
 	}
 	return nil
+}
+
+func (x *Shard) GetIsRetired() bool {
+	if x != nil {
+		return x.IsRetired
+	}
+	return false
 }
 
 func (x *Shard) GetHandover() *Handover {
@@ -1860,12 +1869,14 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\n" +
 	"impairment\x18\x05 \x01(\v2\x16.allstop.v1.ImpairmentR\n" +
 	"impairment\x12\x1b\n" +
-	"\tis_absent\x18\x14 \x01(\bR\bisAbsent\"\xf2\x02\n" +
+	"\tis_absent\x18\x14 \x01(\bR\bisAbsent\"\x91\x03\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12;\n" +
 	"\bselector\x18\x02 \x03(\v2\x1f.allstop.v1.Shard.SelectorEntryR\bselector\x126\n" +
 	"\acurrent\x18\x03 \x01(\v2\x1c.allstop.v1.LogConfigurationR\acurrent\x124\n" +
-	"\x06active\x18\x04 \x01(\v2\x1c.allstop.v1.LogConfigurationR\x06active\x120\n" +
+	"\x06active\x18\x04 \x01(\v2\x1c.allstop.v1.LogConfigurationR\x06active\x12\x1d\n" +
+	"\n" +
+	"is_retired\x18< \x01(\bR\tisRetired\x120\n" +
 	"\bhandover\x18\x05 \x01(\v2\x14.allstop.v1.HandoverR\bhandover\x12?\n" +
 	"\x12larger_predecessor\x18\x06 \x01(\v2\x10.allstop.v1.PeerR\x11largerPredecessor\x1a;\n" +
 	"\rSelectorEntry\x12\x10\n" +

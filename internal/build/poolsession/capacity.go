@@ -73,7 +73,8 @@ func (c *Capacity) measurePool(ctx context.Context, pool *client.Client) error {
 func (c *Capacity) monitorPool(ctx context.Context, pool *client.Client, handleLoss func(cause error)) {
 	for emptyDuration := time.Duration(0); wakeup.SleepFor(ctx, poolRefreshInterval); {
 		// After an error, the last size remains.
-		if err := c.measurePool(ctx, pool); !errors.Is(err, errNoLiveNode) {
+		err := c.measurePool(ctx, pool)
+		if _, lacksLabels := errors.AsType[*client.ProgramError](err); !lacksLabels && !errors.Is(err, errNoLiveNode) {
 			emptyDuration = 0
 		} else if emptyDuration += poolRefreshInterval; emptyDuration > emptyPoolTimeout {
 			handleLoss(fmt.Errorf("no node has been alive for %v", emptyPoolTimeout))

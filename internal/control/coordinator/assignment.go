@@ -23,7 +23,7 @@ func newAssignmentEncoder(shards []*pb.Shard, directiveSequence uint64) *assignm
 	for index, record := range shards {
 		owner := record.Current.GetOwner()
 		e.summaries = appendShardField(e.summaries, &pb.Shard{
-			Id: record.Id, Current: &pb.LogConfiguration{Owner: owner}, Active: &pb.LogConfiguration{Generation: record.Active.GetGeneration()},
+			Id: record.Id, IsRetired: record.IsRetired, Current: &pb.LogConfiguration{Owner: owner}, Active: &pb.LogConfiguration{Generation: record.Active.GetGeneration()},
 		})
 		e.offsets = append(e.offsets, len(e.summaries))
 		for _, name := range listShardNodes(record) {

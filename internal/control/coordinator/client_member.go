@@ -30,7 +30,7 @@ func (c *Coordinator) updateTopology() {
 	if c.client != nil {
 		nodes = append(slices.Clip(nodes), &pb.NodeStatus{Record: &pb.NodeRecord{Peer: &pb.Peer{Name: ids.ClientNode}}, Health: c.client.health})
 	}
-	c.debug.SetTopology(c.shards, nodes, time.Now())
+	c.debug.SetTopology(c.listShardsForStops(&pb.Peer{Name: ids.ClientNode}), nodes, time.Now())
 }
 
 // monitorClient declares a silent client unreachable.

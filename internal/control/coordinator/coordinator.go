@@ -145,7 +145,8 @@ func New(config Config) *Coordinator {
 		trace:              trace.NewCollector(config.Record.TraceSegments),
 	}
 	// A stop may come before any node has received main, in any term. If main has ended, the state of its shard says so.
-	c.threads.PlaceThread(shard.NewMainInfo(), ids.MainShard)
+	mainShard := findMainShard(config.Record.Shards)
+	c.threads.PlaceThread(shard.NewMainInfo(mainShard), mainShard)
 	c.client, c.fileQueries, c.presence = newClientLink(config.Record), userfilecache.NewRelay(), newClientPresence(config)
 	c.done, c.stop = context.WithCancel(context.Background())
 	c.running, c.stopRunning = context.WithCancel(c.done)

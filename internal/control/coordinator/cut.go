@@ -63,7 +63,7 @@ func (c *Coordinator) describeCut(nodes nodeIndex) *pb.FailureCut {
 	cut := &pb.FailureCut{FormatVersion: snapshot.FailureCutVersion, Program: c.record.Program, FailedThreads: c.rankFailedThreads()}
 	cut.FailureSummaries = c.summarizeFailures(cut.FailedThreads)
 	indexes := map[ids.Node]uint32{}
-	for _, record := range c.shards {
+	for _, record := range c.listShardsForCut() {
 		owner := record.Current.GetOwner()
 		if _, isListed := indexes[owner.GetName()]; !isListed {
 			indexes[owner.GetName()] = uint32(len(cut.Nodes))

@@ -104,7 +104,7 @@ func TestMainIsListedBeforeItsShardOpensInEveryTerm(t *testing.T) {
 	for _, term := range []ids.Term{1, 2} {
 		c := New(Config{Record: &pb.BuildRecord{Term: term}})
 		t.Cleanup(c.stop)
-		require.Equal(t, []*pb.ThreadInfo{shard.NewMainInfo()}, c.threads.ListShardThreads(0), "term %d", term)
+		require.Equal(t, []*pb.ThreadInfo{shard.NewMainInfo(0)}, c.threads.ListShardThreads(0), "term %d", term)
 		c.threads.ApplyEvents(&pb.ShardEvents{Full: true, Ended: []uint32{uint32(ids.MainThread)}})
 		require.Empty(t, c.threads.ListShardThreads(0))
 	}

@@ -67,6 +67,7 @@ func (c *Coordinator) revokeShardsOfOtherNodes() {
 
 // publishShards adopts a shard table that Raft holds, and notifies the nodes and the debug server.
 func (c *Coordinator) publishShards(shards []*pb.Shard) {
+	c.discardRetiredThreads(shards)
 	var changed []*pb.Shard
 	owners, formerOwners := map[ids.Node]bool{}, map[ids.Node]bool{}
 	// Other nodes only route envelopes to a shard, so a change of its backups or its activation is sent only to its owners.
@@ -91,7 +92,7 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 			if previous := c.shards[index].Current.GetOwner(); previous != nil && record.Current.GetFollowsCrash() && previous.EqualVT(record.Active.GetOwner()) && !previous.EqualVT(record.Current.Owner) {
 				c.trace.AddNodeLoss(previous.Name)
 			}
-			if previous := c.shards[index].Active.GetOwner(); previous != nil && !previous.EqualVT(record.Active.Owner) {
+			if previous := c.shards[index].Active.GetOwner(); previous != nil && !previous.EqualVT(record.Active.GetOwner()) {
 				formerOwners[previous.Name] = true
 			}
 		}
@@ -99,6 +100,7 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 			owners[name] = true
 		}
 	}
+	c.termination.retireShards(findMainShard(shards))
 	c.shards, c.nodes = shards, newNodeIndex(c.pool.ListNodes())
 	changes, table := newAssignmentEncoder(changed, c.debug.GetSequence()), newAssignmentEncoder(shards, c.debug.GetSequence())
 	for name := range formerOwners {

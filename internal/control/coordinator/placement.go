@@ -42,6 +42,7 @@ func (c *Coordinator) runPlacement(ctx context.Context) {
 		lastThreadID:  max(ids.Thread(c.record.ThreadIdLimit), ids.MainThread),
 		threadIDLimit: ids.Thread(c.record.ThreadIdLimit),
 	}
+	p.planner.waitsForLabels = c.client != nil
 	p.workspace.startSearch(ctx, c)
 	ticks := time.Tick(placementInterval)
 	for p.runRound(ctx) == nil {
@@ -102,6 +103,9 @@ func (p *placer) runRound(ctx context.Context) error {
 		plan.waitingReason = reason
 	} else {
 		plan.repairShards(readyGenerations, isInEpoch, time.Now())
+	}
+	if c.client != nil {
+		plan.restartLostThreads(false, isInEpoch)
 	}
 	if plan.fatalError != "" {
 		slog.Error("a shard is unrecoverable", "build", c.record.Id, "error", plan.fatalError)

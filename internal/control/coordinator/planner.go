@@ -17,6 +17,8 @@ const unrecoverableTimeout = 30 * time.Second
 type planner struct {
 	// maxNodeCount is the build's --max-nodes, or 0.
 	maxNodeCount int
+	// waitsForLabels is set if the client has checked the labels of the threads, so that only a loss can leave them without a registered node.
+	waitsForLabels bool
 	// cursors holds, for each selector, the position of the round robin over its shards.
 	cursors map[string]int
 	// unrecoverableTimes holds since when a shard has lacked both its owner and a read quorum of backups.
@@ -130,7 +132,7 @@ func (p *plan) repairShards(readyGenerations map[ids.Shard]uint32, isStopped boo
 	if p.waitsForHandover(now) {
 		return
 	}
-	for _, record := range p.shards {
+	for _, record := range p.shards[findMainShard(p.shards):] {
 		current, changedCount := record.Current, len(p.changed)
 		if p.handleUnreadableLog(record, readyGenerations[ids.Shard(record.Id)], now) {
 			continue

@@ -84,7 +84,7 @@ func (p *plan) placeThreads(selector map[string]string, count int) (placements [
 	key := shard.FormatLabels(selector)
 	rotation := p.rotations[key]
 	if rotation == nil {
-		if len(filterByLabels(p.nodes.all, selector)) == 0 {
+		if !p.waitsForLabels && len(filterByLabels(p.nodes.all, selector)) == 0 {
 			return nil, fmt.Sprintf("no node has the labels %s; the available labels are %s", key, p.nodes.listLabels())
 		}
 		if placements, rotation = p.growShards(shortage{selector: selector, count: count}); len(placements) > 0 {
@@ -126,7 +126,7 @@ func (p *plan) growShards(demand shortage) (added, rotation []uint32) {
 	hasShard, candidates := map[ids.Node]bool{}, p.listCandidates(demand.selector)
 	acceptsImpaired := len(candidates) > 0 && candidates[0].Impairment != nil
 	for _, record := range p.shards {
-		if !maps.Equal(record.Selector, demand.selector) {
+		if record.IsRetired || !maps.Equal(record.Selector, demand.selector) {
 			continue
 		}
 		owner := record.Current.GetOwner()

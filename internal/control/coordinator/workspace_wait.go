@@ -20,7 +20,7 @@ type workspaceWait struct {
 // startSearch searches for the workspace in the background, unless the build has started or need not wait.
 func (w *workspaceWait) startSearch(ctx context.Context, c *Coordinator) {
 	manifest := c.record.Program.GetWorkspace()
-	hasStarted := len(c.record.Shards) > 0 && c.record.Shards[ids.MainShard].Active != nil
+	hasStarted := len(c.record.Shards) > 0 && c.record.Shards[findMainShard(c.record.Shards)].Active != nil
 	hasAbsentHolders := func() bool { return len(listAbsentHolders(c.pool.ListNodes())) > 0 }
 	if manifest == nil || hasStarted || !hasAbsentHolders() {
 		return

@@ -30,7 +30,7 @@ func (r *revision) findClient() int {
 // addClient applies the state of the client agent to the snapshot, whose threads are not listed yet.
 func (r *revision) addClient() {
 	if index := r.findClient(); index >= 0 {
-		if r.Snapshot.Complete {
+		if r.IsCompleteWithout(uint32(index)) {
 			r.Snapshot.NodeRunDigest = (&revision{nodes: slices.Delete(slices.Clone(r.nodes), index, index+1)}).computeRunDigest()
 		}
 		r.SetClient(uint32(index), r.nodes[index].state, r.nodes[index].report)

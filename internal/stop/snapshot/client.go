@@ -37,3 +37,8 @@ func (c *clientState) placeThread(thread *pb.SnapshotThread) {
 		thread.Stack = 0
 	}
 }
+
+// IsCompleteWithout reports whether the shards of all nodes but the one at that index in Snapshot.nodes have stopped entirely.
+func (r *Revision) IsCompleteWithout(node uint32) bool {
+	return isComplete(slices.DeleteFunc(slices.Clone(r.Shards), func(shard Shard) bool { return shard.Node == node }))
+}

@@ -111,14 +111,17 @@ func (s *Shard) IterateThreads() iter.Seq[*pb.ThreadImage] {
 }
 
 // NewMainInfo describes the first thread of a build.
-func NewMainInfo() *pb.ThreadInfo { return &pb.ThreadInfo{Id: uint32(ids.MainThread), Name: "main"} }
+func NewMainInfo(shard ids.Shard) *pb.ThreadInfo {
+	return &pb.ThreadInfo{Id: uint32(ids.MainThread), Name: "main", Shard: uint32(shard)}
+}
 
 // StartMain creates the first thread of a build, unless the shard has done so before. Its entry is absent.
 func (s *Shard) StartMain() Effects {
 	if s.state.threads[ids.MainThread] != nil || s.HasResult(ids.MainThread) {
 		return Effects{}
 	}
-	return s.executeRecord(&pb.Record{Kind: &pb.Record_Start{Start: &pb.ThreadImage{Info: NewMainInfo(), Attempt: 1}}})
+	image := &pb.ThreadImage{Info: NewMainInfo(s.state.id), Attempt: 1, ClientCallCount: uint64(s.state.id) << mainShardShift}
+	return s.executeRecord(&pb.Record{Kind: &pb.Record_Start{Start: image}})
 }
 
 // RecordCall completes a call of thread and returns its outcome. call belongs to the shard afterwards.
