@@ -47,8 +47,8 @@ It stops waiting when its configuration file is removed, so a deleted local clus
 
 ## The same stop afterwards
 
-A silent client makes the threads of its local commands `unreachable`, as the guarantees require. On its return each session refreshes the stop.
-The coordinator could publish that revision itself, but revisions are promised to rise only on a failure or a refresh.
+A silent client makes the threads of its local commands `unreachable`, as the guarantees require. After its return a notice asks for `refresh`, as for a late node.
+At first each session refreshed by itself, which is more convenient. The fault suite rejected that within minutes: a revision may rise only on a failure or when a user asks for it.
 
 I had expected a failover during the sleep to work unchanged. It gave a second `stopped` event in Ninja and test builds: the successor's stop lacks the client, and only complete stops had a digest that proves that nothing ran.
 A stop that lacks only the client now has such a digest of the nodes. It claims nothing about the client, whose return is a new revision.

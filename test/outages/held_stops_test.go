@@ -21,7 +21,7 @@ type heldStop struct {
 	pids []int
 	// requireNotice waits until the client has said pattern.
 	requireNotice func(pattern string)
-	// inspectStop checks that the client shows the same complete stop, and finishBuild resumes it and checks the outputs.
+	// inspectStop checks that the client shows the same stop, which a refresh completes, and finishBuild resumes it and checks the outputs.
 	inspectStop, finishBuild func()
 }
 
@@ -37,13 +37,6 @@ func holdStops(t *testing.T, cluster *harness.Cluster) (stops []heldStop) {
 	return stops
 }
 
-// requireSameStop compares the threads, since a failover may renumber an epoch. It does not refresh the stop.
-func requireSameStop(t *testing.T, expected dapclient.Snapshot, getSnapshot func() dapclient.Snapshot) {
-	var actual dapclient.Snapshot
-	harness.WaitUntil(t, "the stop of "+expected.Build+" is complete", func() bool { actual = getSnapshot(); return actual.Complete })
-	require.Equal(t, expected.Threads, actual.Threads)
-}
-
 func holdInTerminal(t *testing.T, cluster *harness.Cluster, w *workload) heldStop {
 	debugger := startProcess(t, cluster, "debug", w.program)
 	debugger.writeInput("break target\nrun\n")
@@ -55,7 +48,7 @@ func holdInTerminal(t *testing.T, cluster *harness.Cluster, w *workload) heldSto
 		inspectStop: func() {
 			debugger.writeInput("print " + w.expression + "\n")
 			debugger.waitForOutput(`\$\d+ = ` + regexp.QuoteMeta(w.expectedValue))
-			requireSameStop(t, snapshot, func() dapclient.Snapshot { return cluster.InspectBuild(build) })
+			require.Equal(t, snapshot.Threads, cluster.WaitForCompleteStop(build).Threads)
 		},
 		finishBuild: func() {
 			w.writeFile("open", "")
@@ -97,11 +90,7 @@ func holdInAdapter(t *testing.T, cluster *harness.Cluster, w *workload) heldStop
 			value, err := adapter.EvaluateExpression(ctx, frames[0].Id, w.expression)
 			require.NoError(t, err)
 			require.Equal(t, w.expectedValue, value)
-			requireSameStop(t, snapshot, func() dapclient.Snapshot {
-				actual, err := adapter.GetSnapshot(ctx)
-				require.NoError(t, err)
-				return actual
-			})
+			require.Equal(t, snapshot.Threads, harness.WaitForCompleteSnapshot(t, adapter).Threads)
 		},
 		finishBuild: func() {
 			w.writeFile("open", "")
@@ -143,7 +132,7 @@ func holdWithPause(t *testing.T, cluster *harness.Cluster, w *workload) heldStop
 			}
 		},
 		inspectStop: func() {
-			requireSameStop(t, snapshot, func() dapclient.Snapshot { return cluster.WaitForCompleteStop(build) })
+			require.Equal(t, snapshot.Threads, cluster.WaitForCompleteStop(build).Threads)
 		},
 		finishBuild: func() {
 			w.writeFile("open", "")

@@ -670,11 +670,9 @@ type DebugEvent struct {
 	//	*DebugEvent_BreakpointStatus
 	Kind isDebugEvent_Kind `protobuf_oneof:"kind"`
 	// In the first event of a stream: for each shard, the sequence of the last log line that precedes the stream.
-	LineCounts map[uint32]uint64 `protobuf:"bytes,7,rep,name=line_counts,json=lineCounts" json:"line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// Accompanies the notice that a client agent, which the stop shows as unreachable, has reported again.
-	HasClientReturned bool `protobuf:"varint,60,opt,name=has_client_returned,json=hasClientReturned" json:"has_client_returned,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	LineCounts    map[uint32]uint64 `protobuf:"bytes,7,rep,name=line_counts,json=lineCounts" json:"line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DebugEvent) Reset() {
@@ -773,13 +771,6 @@ func (x *DebugEvent) GetLineCounts() map[uint32]uint64 {
 		return x.LineCounts
 	}
 	return nil
-}
-
-func (x *DebugEvent) GetHasClientReturned() bool {
-	if x != nil {
-		return x.HasClientReturned
-	}
-	return false
 }
 
 type isDebugEvent_Kind interface {
@@ -1365,7 +1356,7 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\rDetachRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x12!\n" +
-	"\fstay_stopped\x18\x03 \x01(\bR\vstayStopped\"\xe6\x03\n" +
+	"\fstay_stopped\x18\x03 \x01(\bR\vstayStopped\"\xb6\x03\n" +
 	"\n" +
 	"DebugEvent\x120\n" +
 	"\astopped\x18\x01 \x01(\v2\x14.allstop.v1.SnapshotH\x00R\astopped\x12\x1a\n" +
@@ -1375,8 +1366,7 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\x05ended\x18\x06 \x01(\v2\x17.allstop.v1.BuildStatusH\x00R\x05ended\x12K\n" +
 	"\x11breakpoint_status\x18\x1e \x01(\v2\x1c.allstop.v1.BreakpointStatusH\x00R\x10breakpointStatus\x12G\n" +
 	"\vline_counts\x18\a \x03(\v2&.allstop.v1.DebugEvent.LineCountsEntryR\n" +
-	"lineCounts\x12.\n" +
-	"\x13has_client_returned\x18< \x01(\bR\x11hasClientReturned\x1a=\n" +
+	"lineCounts\x1a=\n" +
 	"\x0fLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x06\n" +

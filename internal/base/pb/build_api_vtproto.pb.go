@@ -656,18 +656,6 @@ func (m *DebugEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if m.HasClientReturned {
-		i--
-		if m.HasClientReturned {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe0
-	}
 	if len(m.LineCounts) > 0 {
 		for k := range m.LineCounts {
 			v := m.LineCounts[k]
@@ -1480,9 +1468,6 @@ func (m *DebugEvent) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
-	}
-	if m.HasClientReturned {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3632,26 +3617,6 @@ func (m *DebugEvent) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &DebugEvent_BreakpointStatus{BreakpointStatus: v}
 			}
 			iNdEx = postIndex
-		case 60:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasClientReturned", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasClientReturned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -186,11 +186,7 @@ func (e *eventStream) receiveEvents(ctx context.Context, connection grpc.ClientC
 		e.attached <- nil
 		e.handleEvent(event)
 	}
-	if err = readStream(stream, func(event *pb.DebugEvent) {
-		if e.handleEvent(event); event.HasClientReturned {
-			e.session.refreshForClient(ctx)
-		}
-	}); e.hasEnded {
+	if err = readStream(stream, e.handleEvent); e.hasEnded {
 		return nil
 	}
 	if err == nil {
@@ -236,7 +232,14 @@ func (e *eventStream) handleReconnection(ctx context.Context, state *pb.DebugEve
 		}
 	}
 	e.handleEvent(state)
-	session.refreshForClient(ctx)
+	if slices.ContainsFunc(state.GetStopped().GetNodes(), isUnreachableClient) {
+		// The session may have missed the coordinator's notice of the client's return.
+		e.handle(Event{Kind: EventNotice, Text: "The client of the build was silent during this stop. Use refresh to see its threads once it is back."})
+	}
+}
+
+func isUnreachableClient(node *pb.SnapshotNode) bool {
+	return node.Name == ids.ClientNode && node.State == pb.ThreadState_THREAD_STATE_UNREACHABLE
 }
 
 // repeatResume repeats resume if snapshot still shows its stop, and reports whether that stop has ended now.

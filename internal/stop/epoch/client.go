@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"allstop/internal/base/ids"
-	"allstop/internal/base/pb"
 )
 
 // The client agent of a build is a member without shards or a build clock. It is a member if the nodes passed to
@@ -50,10 +49,6 @@ func (c *Coordinator) announceLateClient(m *member) {
 	}
 	if r := c.stop.revision; r.isImprovedBy(&r.nodes[r.findClient()], m) {
 		c.stop.lateNoticeSent = true
-		event := &pb.DebugEvent{Kind: &pb.DebugEvent_Notice{Notice: "The client of the build has confirmed the stop late. Use refresh to see its threads."}}
-		if r.nodes[r.findClient()].state == pb.ThreadState_THREAD_STATE_UNREACHABLE {
-			event = &pb.DebugEvent{Kind: &pb.DebugEvent_Notice{Notice: "The client of the build is in contact again."}, HasClientReturned: true}
-		}
-		c.effects.Events = append(c.effects.Events, event)
+		c.emitNotice("The client of the build has confirmed the stop late. Use refresh to see its threads.")
 	}
 }
