@@ -101,6 +101,7 @@ controller that starts with an empty data directory and without --bootstrap catc
 	}
 	command.AddCommand(app.newRestoreCommand())
 	flags.registerFlags(command, "all controllers, as `NAME=HOST:PORT,...`")
+	command.Flags().StringVar(&config.Zone, "zone", "", "`NAME` of the failure domain, as in the label zone of nodes")
 	command.Flags().BoolVar(&config.Bootstrap, "bootstrap", false, "create a new pool")
 	command.Flags().BoolVar(&config.TrustDisk, "trust-disk", false, "start with a bare majority of controllers; asserts that DIR is not a restored backup")
 	command.Flags().IntVar(&config.MaxRunningBuilds, "max-running-builds", limits.DefaultRunningBuildCount, "queue new builds while `N` are running")

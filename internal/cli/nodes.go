@@ -36,23 +36,29 @@ func (app *application) newNodesCommand() *cobra.Command {
 		Use:   "nodes",
 		Short: "List the nodes of the pool",
 		Long: `List the registered nodes. The state is alive, unreachable (silent for 2 s) or dead (4 s). SLOTS
-shows the CPU slots in use or waited for, and the node's total.
+shows the CPU slots in use or waited for, and the node's total. The failures that the pool would
+survive now follow on stderr.
 
-With --json, the output is {"nodes": [{"name", "state", "address", "labels", "slots", ...}]}.`,
+With --json, the output is {"nodes": [{"name", "state", "address", "labels", "slots", ...}],
+"tolerance": {"nodes", "controllers", "zone", "zone_problem", "spot", "spot_problem"}}.`,
 		Args: cobra.NoArgs,
 		RunE: app.wrapPoolRun(func(ctx context.Context, pool *client.Client, _ []string) error {
-			nodes, err := pool.ListNodes(ctx)
+			list, err := client.CallMethod(ctx, pool, pb.NewPoolServiceClient, pb.PoolServiceClient.ListNodes, &pb.Empty{})
 			if err != nil {
 				return err
 			}
-			listings := make([]nodeListing, len(nodes))
-			for index, node := range nodes {
+			listings := make([]nodeListing, len(list.Nodes))
+			for index, node := range list.Nodes {
 				listings[index] = newNodeListing(node)
 			}
+			tolerance := newToleranceListing(list.Tolerance)
 			if app.json {
-				return writeJSON(app.Stdout, map[string]any{"nodes": listings})
+				return writeJSON(app.Stdout, map[string]any{"nodes": listings, "tolerance": tolerance})
 			}
-			return writeTable(app.Stdout, newNodeTable(listings))
+			if err := writeTable(app.Stdout, newNodeTable(listings)); err != nil {
+				return err
+			}
+			return writeText(app.Stderr, tolerance.formatText(listings))
 		}),
 	}
 	app.addJSONFlag(command)

@@ -35,7 +35,7 @@ const (
 func (m *member) assignGroups(index int) []string {
 	m.zone, m.isSpot = fmt.Sprint("zone-", index%zoneCount), m.Role == "node" && index >= zoneCount
 	if m.Role == "controller" {
-		return nil
+		return []string{"--zone", m.zone}
 	}
 	return []string{"--label", "zone=" + m.zone, fmt.Sprint("--spot=", m.isSpot)}
 }

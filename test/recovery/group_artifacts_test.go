@@ -4,10 +4,12 @@ package recovery_test
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -77,4 +79,30 @@ func TestDownloadSaysThatASyncedArtifactIsLost(t *testing.T) {
 		node.KillProcess()
 	}
 	require.Regexp(t, "is lost.*dead nodes could not be asked: .*"+holders[0].Name, downloadContent(t, pool, 1).Stderr)
+}
+
+func TestPoolSaysWhatItTolerates(t *testing.T) {
+	t.Parallel()
+	pool := harness.StartPool(t, nil, [][]string{{"--label", "zone=0"}, {"--label", "zone=1"}, {"--label", "zone=2", "--spot"}, {"--label", "zone=2", "--spot"}})
+	waitForTolerance := func(expected map[string]any) {
+		harness.WaitUntil(t, fmt.Sprint("the tolerance is ", expected), func() bool {
+			var listing struct{ Tolerance map[string]any }
+			require.NoError(t, json.Unmarshal([]byte(pool.Client.RunAllstop("nodes", "--json").Stdout), &listing))
+			return fmt.Sprint(listing.Tolerance) == fmt.Sprint(expected)
+		})
+	}
+	waitForTolerance(map[string]any{"nodes": 2, "controllers": 1, "spot": true, "zone": false, "zone_problem": "controller controller-0 has no --zone"})
+	for _, controller := range pool.Controllers {
+		controller.KillProcess()
+		controller.StartProcess("--zone", strings.TrimPrefix(controller.Name, "controller-"))
+		pool.WaitUntilHealthy()
+	}
+	waitForTolerance(map[string]any{"nodes": 2, "controllers": 1, "spot": true, "zone": true})
+
+	pool.Nodes[0].KillProcess()
+	harness.WaitUntil(t, "the metric has the loss", func() bool { return pool.Controllers[0].ReadMetric(`allstop_tolerated_failures{kind="nodes"}`) == 1 })
+	require.Zero(t, pool.Controllers[0].ReadMetric(`allstop_tolerated_failures{kind="spot"}`))
+	harness.WaitUntil(t, "nodes says why", func() bool {
+		return strings.Contains(pool.Client.RunAllstop("nodes").Stderr, "one zone: no, because fewer than 2 nodes in service are outside zone 2\n  all spot nodes: no, because")
+	})
 }
