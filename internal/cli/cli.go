@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -92,6 +93,11 @@ inspect and resume on all machines at once.`,
 		app.newRefreshCommand(), app.newResumeCommand(), app.newRestartCommand())
 	addGroup(root, "Clusters", app.newClusterCommand(), app.newNodesCommand(), app.newControllersCommand(), app.newDrainCommand(),
 		app.newProfileCommand(), app.newCredentialsCommand(), app.newControllerCommand(), app.newNodeCommand())
+	for _, command := range root.Commands() {
+		if slices.Contains([]string{"run", "ninja", "test", "debug"}, command.Name()) {
+			addShareFlag(command)
+		}
+	}
 	root.AddCommand(app.newVersionCommand(), app.newWatchdogCommand(), app.newDebuggedClientCommand())
 	return root
 }

@@ -188,7 +188,8 @@ func (app *application) newRevokeCommand() *cobra.Command {
 		Use:   "revoke ROLE NAME",
 		Short: "Make the pool refuse credentials",
 		Long: `Make the pool refuse all present and future credentials of ROLE and NAME or, with --serial, one
-certificate, and close their connections. This cannot be undone. For administrators.`,
+certificate, and close their connections. With the ROLE group, that group no longer gives access.
+This cannot be undone. For administrators.`,
 		Args:      cobra.ExactArgs(2),
 		ValidArgs: roleNames,
 		PreRunE: func(command *cobra.Command, _ []string) error {
@@ -198,12 +199,14 @@ certificate, and close their connections. This cannot be undone. For administrat
 			return nil
 		},
 		RunE: app.wrapPoolRun(func(ctx context.Context, pool *client.Client, arguments []string) error {
-			request := &pb.Revocation{Role: arguments[0], Name: arguments[1], Serial: serial}
+			request := &pb.Revocation{Role: arguments[0], Name: strings.TrimPrefix(arguments[1], identity.GroupPrefix), Serial: serial}
 			if _, err := client.CallChange(ctx, pool, pb.NewAdministrationServiceClient, pb.AdministrationServiceClient.RevokeCredential, request); err != nil {
 				return err
 			}
 			revoked := "all credentials"
-			if serial != "" {
+			if request.Role == "group" {
+				revoked = "all memberships"
+			} else if serial != "" {
 				revoked = "certificate " + serial
 			}
 			return writeText(app.Stdout, fmt.Sprintf("Revoked %s of %s %s.", revoked, request.Role, request.Name))

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
@@ -16,10 +17,10 @@ import (
 func (app *application) newShareCommand() *cobra.Command {
 	var remove bool
 	command := &cobra.Command{
-		Use:   "share BUILD [USER]...",
+		Use:   "share BUILD [USER | @GROUP]...",
 		Short: "Let other users debug a build",
-		Long: `Let each USER inspect, stop, resume and kill BUILD, and read its log and artifacts. Print all users
-with whom it is shared. For the build's owner and administrators.`,
+		Long: `Let each USER, and the members of each GROUP, inspect, stop, resume and kill BUILD, and read its log
+and artifacts. Print all with whom it is shared. For the build's owner and administrators.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build ids.Build, users []string) error {
@@ -31,6 +32,7 @@ with whom it is shared. For the build's owner and administrators.`,
 		if err != nil {
 			return err
 		}
+		pool.AnnounceUnknownNames(response.UnknownNames)
 		id := client.FormatBuildID(build)
 		switch {
 		case app.json:
@@ -44,6 +46,15 @@ with whom it is shared. For the build's owner and administrators.`,
 	command.Flags().BoolVar(&remove, "remove", false, "take the access away instead")
 	app.addJSONFlag(command)
 	return command
+}
+
+// addShareFlag stores the flag's values in the environment, where the processes that submit a detached or debugged build find them.
+func addShareFlag(command *cobra.Command) {
+	var names []string
+	command.Flags().Func("share", "share the build with this user or @group `NAME`; repeatable (default $"+client.ShareVariable+")", func(name string) error {
+		names = append(names, name)
+		return os.Setenv(client.ShareVariable, strings.Join(names, ","))
+	})
 }
 
 // auditListing is one element of `audit --json`.

@@ -130,6 +130,7 @@ func resolveMainFile(file, directory string) (absoluteDirectory, mainFile string
 // The final request ignores the end of ctx, so that no build starts without the caller learning its id.
 func (c *Client) SubmitBuild(ctx context.Context, build *PreparedBuild) (*pb.BuildStatus, error) {
 	build.uploadID = rand.Text()
+	build.Options.SharedWith = ListDefaultShares()
 	request := &pb.SubmitBuildRequest{UploadId: build.uploadID, Program: build.Program, Options: build.Options}
 	err := c.callTransfer(ctx, "the upload of the workspace", func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
 		build.Program.Workspace, err = build.fileSet.UploadFiles(ctx, connection, request.UploadId)
@@ -141,6 +142,7 @@ func (c *Client) SubmitBuild(ctx context.Context, build *PreparedBuild) (*pb.Bui
 	c.SetCleanup(Cleanup{Submission: request})
 	status, err := c.SendSubmission(context.WithoutCancel(ctx), request)
 	c.SetCleanup(Cleanup{Build: status.GetBuild()})
+	c.AnnounceUnknownNames(status.GetUnknownNames())
 	return status, err
 }
 

@@ -138,8 +138,10 @@ type BuildStatus struct {
 	Debuggers []string `protobuf:"bytes,17,rep,name=debuggers" json:"debuggers,omitempty"`
 	// That of BuildOptions. It also names the local socket of the client agent.
 	ClientKeyDigest []byte `protobuf:"bytes,30,opt,name=client_key_digest,json=clientKeyDigest" json:"client_key_digest,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only from SubmitBuild: those of BuildOptions.shared_with that the pool has never seen.
+	UnknownNames  []string `protobuf:"bytes,70,rep,name=unknown_names,json=unknownNames" json:"unknown_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BuildStatus) Reset() {
@@ -294,6 +296,13 @@ func (x *BuildStatus) GetDebuggers() []string {
 func (x *BuildStatus) GetClientKeyDigest() []byte {
 	if x != nil {
 		return x.ClientKeyDigest
+	}
+	return nil
+}
+
+func (x *BuildStatus) GetUnknownNames() []string {
+	if x != nil {
+		return x.UnknownNames
 	}
 	return nil
 }
@@ -526,8 +535,10 @@ type AttachRequest struct {
 	// If set, the stream carries the build's log lines from now on.
 	Logs bool `protobuf:"varint,3,opt,name=logs" json:"logs,omitempty"`
 	// The controller sets these from the caller's certificate.
-	Role          string `protobuf:"bytes,4,opt,name=role" json:"role,omitempty"`
-	Serial        string `protobuf:"bytes,5,opt,name=serial" json:"serial,omitempty"`
+	Role   string `protobuf:"bytes,4,opt,name=role" json:"role,omitempty"`
+	Serial string `protobuf:"bytes,5,opt,name=serial" json:"serial,omitempty"`
+	// The controller sets it, as DebugSession.groups.
+	Groups        string `protobuf:"bytes,70,opt,name=groups" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,6 +604,13 @@ func (x *AttachRequest) GetRole() string {
 func (x *AttachRequest) GetSerial() string {
 	if x != nil {
 		return x.Serial
+	}
+	return ""
+}
+
+func (x *AttachRequest) GetGroups() string {
+	if x != nil {
+		return x.Groups
 	}
 	return ""
 }
@@ -1305,7 +1323,7 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\x05Empty\"P\n" +
 	"\fBuildRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12*\n" +
-	"\x11has_client_exited\x18< \x01(\bR\x0fhasClientExited\"\xa5\x05\n" +
+	"\x11has_client_exited\x18< \x01(\bR\x0fhasClientExited\"\xca\x05\n" +
 	"\vBuildStatus\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1327,7 +1345,8 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"stopped_by\x18\x0f \x01(\tR\tstoppedBy\x12)\n" +
 	"\x11stop_time_unix_ms\x18\x10 \x01(\x03R\x0estopTimeUnixMs\x12\x1c\n" +
 	"\tdebuggers\x18\x11 \x03(\tR\tdebuggers\x12*\n" +
-	"\x11client_key_digest\x18\x1e \x01(\fR\x0fclientKeyDigestJ\x04\b\x12\x10\x13\"\x8b\x03\n" +
+	"\x11client_key_digest\x18\x1e \x01(\fR\x0fclientKeyDigest\x12#\n" +
+	"\runknown_names\x18F \x03(\tR\funknownNamesJ\x04\b\x12\x10\x13\"\x8b\x03\n" +
 	"\x11WatchBuildRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04logs\x18\x02 \x01(\bR\x04logs\x12\x16\n" +
@@ -1346,13 +1365,14 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\x05spans\x18\x03 \x03(\v2\x15.allstop.v1.SpanBatchR\x05spans\"@\n" +
 	"\x0eSessionRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
-	"\asession\x18\x02 \x01(\tR\asession\"\x7f\n" +
+	"\asession\x18\x02 \x01(\tR\asession\"\x97\x01\n" +
 	"\rAttachRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x12\x12\n" +
 	"\x04logs\x18\x03 \x01(\bR\x04logs\x12\x12\n" +
 	"\x04role\x18\x04 \x01(\tR\x04role\x12\x16\n" +
-	"\x06serial\x18\x05 \x01(\tR\x06serial\"b\n" +
+	"\x06serial\x18\x05 \x01(\tR\x06serial\x12\x16\n" +
+	"\x06groups\x18F \x01(\tR\x06groups\"b\n" +
 	"\rDetachRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x12!\n" +

@@ -47,6 +47,11 @@ func (m *BuildStatus) CloneVT() *BuildStatus {
 		copy(tmpBytes, rhs)
 		r.ClientKeyDigest = tmpBytes
 	}
+	if rhs := m.UnknownNames; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnknownNames = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -123,6 +128,15 @@ func (this *BuildStatus) EqualVT(that *BuildStatus) bool {
 	}
 	if string(this.ClientKeyDigest) != string(that.ClientKeyDigest) {
 		return false
+	}
+	if len(this.UnknownNames) != len(that.UnknownNames) {
+		return false
+	}
+	for i, vx := range this.UnknownNames {
+		vy := that.UnknownNames[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }

@@ -209,8 +209,10 @@ type DebugSession struct {
 	StopOnFailure bool          `protobuf:"varint,4,opt,name=stop_on_failure,json=stopOnFailure" json:"stop_on_failure,omitempty"`
 	StopOnEntry   bool          `protobuf:"varint,5,opt,name=stop_on_entry,json=stopOnEntry" json:"stop_on_entry,omitempty"`
 	// Of the certificate with which the user last attached.
-	Role          string `protobuf:"bytes,6,opt,name=role" json:"role,omitempty"`
-	Serial        string `protobuf:"bytes,7,opt,name=serial" json:"serial,omitempty"`
+	Role   string `protobuf:"bytes,6,opt,name=role" json:"role,omitempty"`
+	Serial string `protobuf:"bytes,7,opt,name=serial" json:"serial,omitempty"`
+	// An identity.GroupSet.
+	Groups        string `protobuf:"bytes,70,opt,name=groups" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,6 +292,13 @@ func (x *DebugSession) GetRole() string {
 func (x *DebugSession) GetSerial() string {
 	if x != nil {
 		return x.Serial
+	}
+	return ""
+}
+
+func (x *DebugSession) GetGroups() string {
+	if x != nil {
+		return x.Groups
 	}
 	return ""
 }
@@ -608,7 +617,7 @@ const file_allstop_v1_debug_state_proto_rawDesc = "" +
 	"\x0eDebugStateCopy\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
-	"\x05state\x18\x03 \x01(\v2\x16.allstop.v1.DebugStateR\x05state\"\xe4\x01\n" +
+	"\x05state\x18\x03 \x01(\v2\x16.allstop.v1.DebugStateR\x05state\"\xfc\x01\n" +
 	"\fDebugSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x128\n" +
@@ -616,7 +625,8 @@ const file_allstop_v1_debug_state_proto_rawDesc = "" +
 	"\x0fstop_on_failure\x18\x04 \x01(\bR\rstopOnFailure\x12\"\n" +
 	"\rstop_on_entry\x18\x05 \x01(\bR\vstopOnEntry\x12\x12\n" +
 	"\x04role\x18\x06 \x01(\tR\x04role\x12\x16\n" +
-	"\x06serial\x18\a \x01(\tR\x06serial\"\x98\x03\n" +
+	"\x06serial\x18\a \x01(\tR\x06serial\x12\x16\n" +
+	"\x06groups\x18F \x01(\tR\x06groups\"\x98\x03\n" +
 	"\n" +
 	"EpochState\x12\x18\n" +
 	"\astarted\x18\x01 \x01(\bR\astarted\x12\x17\n" +

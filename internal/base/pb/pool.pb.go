@@ -973,10 +973,11 @@ func (x *LogConfiguration) GetFollowsHandover() bool {
 
 // BuildRecord is immutable once the state machine has returned it: an update replaces the record.
 type BuildRecord struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Id         ids.Build              `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
-	Owner      string                 `protobuf:"bytes,2,opt,name=owner" json:"owner,omitempty"`
-	SharedWith []string               `protobuf:"bytes,3,rep,name=shared_with,json=sharedWith" json:"shared_with,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    ids.Build              `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
+	Owner string                 `protobuf:"bytes,2,opt,name=owner" json:"owner,omitempty"`
+	// Users, and groups with the prefix @.
+	SharedWith []string `protobuf:"bytes,3,rep,name=shared_with,json=sharedWith" json:"shared_with,omitempty"`
 	// The main file.
 	Name string `protobuf:"bytes,4,opt,name=name" json:"name,omitempty"`
 	// Dropped when the build ends.
@@ -1215,8 +1216,10 @@ type BuildOptions struct {
 	ClientKeyDigest []byte `protobuf:"bytes,20,opt,name=client_key_digest,json=clientKeyDigest" json:"client_key_digest,omitempty"`
 	// If set, the build is cancelled once its client, which watches it with WatchBuildRequest.is_client, has exited or stays silent.
 	EndsWithClient bool `protobuf:"varint,60,opt,name=ends_with_client,json=endsWithClient" json:"ends_with_client,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The first value of BuildRecord.shared_with.
+	SharedWith    []string `protobuf:"bytes,70,rep,name=shared_with,json=sharedWith" json:"shared_with,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BuildOptions) Reset() {
@@ -1296,6 +1299,13 @@ func (x *BuildOptions) GetEndsWithClient() bool {
 		return x.EndsWithClient
 	}
 	return false
+}
+
+func (x *BuildOptions) GetSharedWith() []string {
+	if x != nil {
+		return x.SharedWith
+	}
+	return nil
 }
 
 type BuildEnd struct {
@@ -1923,7 +1933,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"decidedEnd\x1aB\n" +
 	"\x14SavedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x99\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xba\x02\n" +
 	"\fBuildOptions\x12#\n" +
 	"\rdebug_session\x18\x01 \x01(\tR\fdebugSession\x12\x1b\n" +
 	"\tmax_nodes\x18\x02 \x01(\rR\bmaxNodes\x127\n" +
@@ -1932,7 +1942,9 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\n" +
 	"keep_going\x18\x05 \x01(\bR\tkeepGoing\x12*\n" +
 	"\x11client_key_digest\x18\x14 \x01(\fR\x0fclientKeyDigest\x12(\n" +
-	"\x10ends_with_client\x18< \x01(\bR\x0eendsWithClient\"\xcf\x03\n" +
+	"\x10ends_with_client\x18< \x01(\bR\x0eendsWithClient\x12\x1f\n" +
+	"\vshared_with\x18F \x03(\tR\n" +
+	"sharedWith\"\xcf\x03\n" +
 	"\bBuildEnd\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.allstop.v1.BuildStateR\x05state\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x06result\x12\x14\n" +

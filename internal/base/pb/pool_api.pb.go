@@ -837,8 +837,10 @@ func (x *ShareBuildRequest) GetRemovedUsers() []string {
 }
 
 type ShareBuildResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SharedWith    []string               `protobuf:"bytes,1,rep,name=shared_with,json=sharedWith" json:"shared_with,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SharedWith []string               `protobuf:"bytes,1,rep,name=shared_with,json=sharedWith" json:"shared_with,omitempty"`
+	// Those of the added users and groups that the pool has never seen.
+	UnknownNames  []string `protobuf:"bytes,2,rep,name=unknown_names,json=unknownNames" json:"unknown_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -876,6 +878,13 @@ func (*ShareBuildResponse) Descriptor() ([]byte, []int) {
 func (x *ShareBuildResponse) GetSharedWith() []string {
 	if x != nil {
 		return x.SharedWith
+	}
+	return nil
+}
+
+func (x *ShareBuildResponse) GetUnknownNames() []string {
+	if x != nil {
+		return x.UnknownNames
 	}
 	return nil
 }
@@ -1364,10 +1373,11 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x1f\n" +
 	"\vadded_users\x18\x02 \x03(\tR\n" +
 	"addedUsers\x12#\n" +
-	"\rremoved_users\x18\x03 \x03(\tR\fremovedUsers\"5\n" +
+	"\rremoved_users\x18\x03 \x03(\tR\fremovedUsers\"Z\n" +
 	"\x12ShareBuildResponse\x12\x1f\n" +
 	"\vshared_with\x18\x01 \x03(\tR\n" +
-	"sharedWith\"\x89\x01\n" +
+	"sharedWith\x12#\n" +
+	"\runknown_names\x18\x02 \x03(\tR\funknownNames\"\x89\x01\n" +
 	"\vAuditRecord\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12\x12\n" +

@@ -48,6 +48,7 @@ type PoolCommand struct {
 	//	*PoolCommand_AddMarker
 	//	*PoolCommand_SetMaxRunningBuilds
 	//	*PoolCommand_ConfirmHistory
+	//	*PoolCommand_AddKnownNames
 	//	*PoolCommand_DepartNode
 	Kind isPoolCommand_Kind `protobuf_oneof:"kind"`
 	// With add_marker, if all controllers have restarted: the build ids up to this one count as allocated.
@@ -254,6 +255,15 @@ func (x *PoolCommand) GetConfirmHistory() bool {
 	return false
 }
 
+func (x *PoolCommand) GetAddKnownNames() *NameList {
+	if x != nil {
+		if x, ok := x.Kind.(*PoolCommand_AddKnownNames); ok {
+			return x.AddKnownNames
+		}
+	}
+	return nil
+}
+
 func (x *PoolCommand) GetDepartNode() *NodeDeparture {
 	if x != nil {
 		if x, ok := x.Kind.(*PoolCommand_DepartNode); ok {
@@ -378,6 +388,11 @@ type PoolCommand_ConfirmHistory struct {
 	ConfirmHistory bool `protobuf:"varint,19,opt,name=confirm_history,json=confirmHistory,oneof"`
 }
 
+type PoolCommand_AddKnownNames struct {
+	// Adds to PoolSnapshot.known_names.
+	AddKnownNames *NameList `protobuf:"bytes,70,opt,name=add_known_names,json=addKnownNames,oneof"`
+}
+
 type PoolCommand_DepartNode struct {
 	DepartNode *NodeDeparture `protobuf:"bytes,50,opt,name=depart_node,json=departNode,oneof"`
 }
@@ -414,7 +429,53 @@ func (*PoolCommand_SetMaxRunningBuilds) isPoolCommand_Kind() {}
 
 func (*PoolCommand_ConfirmHistory) isPoolCommand_Kind() {}
 
+func (*PoolCommand_AddKnownNames) isPoolCommand_Kind() {}
+
 func (*PoolCommand_DepartNode) isPoolCommand_Kind() {}
+
+type NameList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NameList) Reset() {
+	*x = NameList{}
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameList) ProtoMessage() {}
+
+func (x *NameList) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameList.ProtoReflect.Descriptor instead.
+func (*NameList) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NameList) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
 
 type StampedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -427,7 +488,7 @@ type StampedRequest struct {
 
 func (x *StampedRequest) Reset() {
 	*x = StampedRequest{}
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[1]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +500,7 @@ func (x *StampedRequest) String() string {
 func (*StampedRequest) ProtoMessage() {}
 
 func (x *StampedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[1]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +513,7 @@ func (x *StampedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampedRequest.ProtoReflect.Descriptor instead.
 func (*StampedRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{1}
+	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StampedRequest) GetStamp() *RequestStamp {
@@ -484,7 +545,7 @@ type BuildReservation struct {
 
 func (x *BuildReservation) Reset() {
 	*x = BuildReservation{}
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[2]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +557,7 @@ func (x *BuildReservation) String() string {
 func (*BuildReservation) ProtoMessage() {}
 
 func (x *BuildReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[2]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +570,7 @@ func (x *BuildReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildReservation.ProtoReflect.Descriptor instead.
 func (*BuildReservation) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{2}
+	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BuildReservation) GetOwner() string {
@@ -556,7 +617,7 @@ type BuildSubmission struct {
 
 func (x *BuildSubmission) Reset() {
 	*x = BuildSubmission{}
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[3]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +629,7 @@ func (x *BuildSubmission) String() string {
 func (*BuildSubmission) ProtoMessage() {}
 
 func (x *BuildSubmission) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[3]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +642,7 @@ func (x *BuildSubmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildSubmission.ProtoReflect.Descriptor instead.
 func (*BuildSubmission) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BuildSubmission) GetOwner() string {
@@ -632,7 +693,7 @@ type CoordinatorAssignment struct {
 
 func (x *CoordinatorAssignment) Reset() {
 	*x = CoordinatorAssignment{}
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[4]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +705,7 @@ func (x *CoordinatorAssignment) String() string {
 func (*CoordinatorAssignment) ProtoMessage() {}
 
 func (x *CoordinatorAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[4]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +718,7 @@ func (x *CoordinatorAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorAssignment.ProtoReflect.Descriptor instead.
 func (*CoordinatorAssignment) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CoordinatorAssignment) GetBuild() ids.Build {
@@ -692,7 +753,7 @@ type QueuedBuildCancellation struct {
 
 func (x *QueuedBuildCancellation) Reset() {
 	*x = QueuedBuildCancellation{}
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[5]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +765,7 @@ func (x *QueuedBuildCancellation) String() string {
 func (*QueuedBuildCancellation) ProtoMessage() {}
 
 func (x *QueuedBuildCancellation) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[5]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +778,7 @@ func (x *QueuedBuildCancellation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedBuildCancellation.ProtoReflect.Descriptor instead.
 func (*QueuedBuildCancellation) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *QueuedBuildCancellation) GetBuild() ids.Build {
@@ -745,7 +806,7 @@ type BuildExpiry struct {
 
 func (x *BuildExpiry) Reset() {
 	*x = BuildExpiry{}
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[6]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +818,7 @@ func (x *BuildExpiry) String() string {
 func (*BuildExpiry) ProtoMessage() {}
 
 func (x *BuildExpiry) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[6]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +831,7 @@ func (x *BuildExpiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildExpiry.ProtoReflect.Descriptor instead.
 func (*BuildExpiry) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BuildExpiry) GetEndedBeforeUnixMs() int64 {
@@ -808,13 +869,15 @@ type PoolSnapshot struct {
 	IsHistoryUnconfirmed bool `protobuf:"varint,14,opt,name=is_history_unconfirmed,json=isHistoryUnconfirmed" json:"is_history_unconfirmed,omitempty"`
 	// While the history was unconfirmed, a node was removed or returned without its saved history, so the confirmation skips build ids.
 	HasLostNodeHistory bool `protobuf:"varint,15,opt,name=has_lost_node_history,json=hasLostNodeHistory" json:"has_lost_node_history,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The users who have sent a request, and their groups with the prefix @. Sorted.
+	KnownNames    []string `protobuf:"bytes,70,rep,name=known_names,json=knownNames" json:"known_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PoolSnapshot) Reset() {
 	*x = PoolSnapshot{}
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +889,7 @@ func (x *PoolSnapshot) String() string {
 func (*PoolSnapshot) ProtoMessage() {}
 
 func (x *PoolSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +902,7 @@ func (x *PoolSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolSnapshot.ProtoReflect.Descriptor instead.
 func (*PoolSnapshot) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PoolSnapshot) GetFormatVersion() uint32 {
@@ -947,13 +1010,19 @@ func (x *PoolSnapshot) GetHasLostNodeHistory() bool {
 	return false
 }
 
+func (x *PoolSnapshot) GetKnownNames() []string {
+	if x != nil {
+		return x.KnownNames
+	}
+	return nil
+}
+
 var File_allstop_v1_pool_state_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/pool_state.proto\x12\n" +
-	"allstop.v1\x1a\x19allstop/v1/handover.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\"\xdc\n" +
-	"\n" +
+	"allstop.v1\x1a\x19allstop/v1/handover.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\"\x9c\v\n" +
 	"\vPoolCommand\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12=\n" +
@@ -977,7 +1046,8 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\n" +
 	"add_marker\x18\x10 \x01(\x06H\x00R\taddMarker\x125\n" +
 	"\x16set_max_running_builds\x18\x12 \x01(\rH\x00R\x13setMaxRunningBuilds\x12)\n" +
-	"\x0fconfirm_history\x18\x13 \x01(\bH\x00R\x0econfirmHistory\x12<\n" +
+	"\x0fconfirm_history\x18\x13 \x01(\bH\x00R\x0econfirmHistory\x12>\n" +
+	"\x0fadd_known_names\x18F \x01(\v2\x14.allstop.v1.NameListH\x00R\raddKnownNames\x12<\n" +
 	"\vdepart_node\x182 \x01(\v2\x19.allstop.v1.NodeDepartureH\x00R\n" +
 	"departNode\x12\x1d\n" +
 	"\n" +
@@ -989,7 +1059,9 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"isNodeDead\x12:\n" +
 	"\faudit_record\x18\x0e \x01(\v2\x17.allstop.v1.AuditRecordR\vauditRecord\x124\n" +
 	"\arequest\x18\x11 \x01(\v2\x1a.allstop.v1.StampedRequestR\arequestB\x06\n" +
-	"\x04kind\"c\n" +
+	"\x04kind\" \n" +
+	"\bNameList\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"c\n" +
 	"\x0eStampedRequest\x12.\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x18.allstop.v1.RequestStampR\x05stamp\x12!\n" +
 	"\fsubject_hash\x18\x02 \x01(\x06R\vsubjectHash\"}\n" +
@@ -1014,7 +1086,7 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\x04user\x18\x02 \x01(\tR\x04user\"u\n" +
 	"\vBuildExpiry\x12/\n" +
 	"\x14ended_before_unix_ms\x18\x01 \x01(\x03R\x11endedBeforeUnixMs\x125\n" +
-	"\x17reserved_before_unix_ms\x18\x02 \x01(\x03R\x14reservedBeforeUnixMs\"\xda\x05\n" +
+	"\x17reserved_before_unix_ms\x18\x02 \x01(\x03R\x14reservedBeforeUnixMs\"\xfb\x05\n" +
 	"\fPoolSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1033,7 +1105,9 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\brequests\x18\f \x03(\v2\x1a.allstop.v1.StampedRequestR\brequests\x12#\n" +
 	"\rrequest_count\x18\r \x01(\x04R\frequestCount\x124\n" +
 	"\x16is_history_unconfirmed\x18\x0e \x01(\bR\x14isHistoryUnconfirmed\x121\n" +
-	"\x15has_lost_node_history\x18\x0f \x01(\bR\x12hasLostNodeHistoryB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x15has_lost_node_history\x18\x0f \x01(\bR\x12hasLostNodeHistory\x12\x1f\n" +
+	"\vknown_names\x18F \x03(\tR\n" +
+	"knownNamesB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_pool_state_proto_rawDescOnce sync.Once
@@ -1047,61 +1121,63 @@ func file_allstop_v1_pool_state_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_pool_state_proto_rawDescData
 }
 
-var file_allstop_v1_pool_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_allstop_v1_pool_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_allstop_v1_pool_state_proto_goTypes = []any{
 	(*PoolCommand)(nil),             // 0: allstop.v1.PoolCommand
-	(*StampedRequest)(nil),          // 1: allstop.v1.StampedRequest
-	(*BuildReservation)(nil),        // 2: allstop.v1.BuildReservation
-	(*BuildSubmission)(nil),         // 3: allstop.v1.BuildSubmission
-	(*CoordinatorAssignment)(nil),   // 4: allstop.v1.CoordinatorAssignment
-	(*QueuedBuildCancellation)(nil), // 5: allstop.v1.QueuedBuildCancellation
-	(*BuildExpiry)(nil),             // 6: allstop.v1.BuildExpiry
-	(*PoolSnapshot)(nil),            // 7: allstop.v1.PoolSnapshot
-	(*NodeRecord)(nil),              // 8: allstop.v1.NodeRecord
-	(*DrainNodeRequest)(nil),        // 9: allstop.v1.DrainNodeRequest
-	(*RemoveNodeRequest)(nil),       // 10: allstop.v1.RemoveNodeRequest
-	(*BuildUpdate)(nil),             // 11: allstop.v1.BuildUpdate
-	(*ShareBuildRequest)(nil),       // 12: allstop.v1.ShareBuildRequest
-	(*Revocation)(nil),              // 13: allstop.v1.Revocation
-	(*AuditRecordList)(nil),         // 14: allstop.v1.AuditRecordList
-	(*AuditRecord)(nil),             // 15: allstop.v1.AuditRecord
-	(*NodeDeparture)(nil),           // 16: allstop.v1.NodeDeparture
-	(*RequestStamp)(nil),            // 17: allstop.v1.RequestStamp
-	(*SubmitBuildRequest)(nil),      // 18: allstop.v1.SubmitBuildRequest
-	(*BuildRecord)(nil),             // 19: allstop.v1.BuildRecord
-	(*HistoryMarker)(nil),           // 20: allstop.v1.HistoryMarker
+	(*NameList)(nil),                // 1: allstop.v1.NameList
+	(*StampedRequest)(nil),          // 2: allstop.v1.StampedRequest
+	(*BuildReservation)(nil),        // 3: allstop.v1.BuildReservation
+	(*BuildSubmission)(nil),         // 4: allstop.v1.BuildSubmission
+	(*CoordinatorAssignment)(nil),   // 5: allstop.v1.CoordinatorAssignment
+	(*QueuedBuildCancellation)(nil), // 6: allstop.v1.QueuedBuildCancellation
+	(*BuildExpiry)(nil),             // 7: allstop.v1.BuildExpiry
+	(*PoolSnapshot)(nil),            // 8: allstop.v1.PoolSnapshot
+	(*NodeRecord)(nil),              // 9: allstop.v1.NodeRecord
+	(*DrainNodeRequest)(nil),        // 10: allstop.v1.DrainNodeRequest
+	(*RemoveNodeRequest)(nil),       // 11: allstop.v1.RemoveNodeRequest
+	(*BuildUpdate)(nil),             // 12: allstop.v1.BuildUpdate
+	(*ShareBuildRequest)(nil),       // 13: allstop.v1.ShareBuildRequest
+	(*Revocation)(nil),              // 14: allstop.v1.Revocation
+	(*AuditRecordList)(nil),         // 15: allstop.v1.AuditRecordList
+	(*AuditRecord)(nil),             // 16: allstop.v1.AuditRecord
+	(*NodeDeparture)(nil),           // 17: allstop.v1.NodeDeparture
+	(*RequestStamp)(nil),            // 18: allstop.v1.RequestStamp
+	(*SubmitBuildRequest)(nil),      // 19: allstop.v1.SubmitBuildRequest
+	(*BuildRecord)(nil),             // 20: allstop.v1.BuildRecord
+	(*HistoryMarker)(nil),           // 21: allstop.v1.HistoryMarker
 }
 var file_allstop_v1_pool_state_proto_depIdxs = []int32{
-	8,  // 0: allstop.v1.PoolCommand.register_node:type_name -> allstop.v1.NodeRecord
-	9,  // 1: allstop.v1.PoolCommand.drain_node:type_name -> allstop.v1.DrainNodeRequest
-	10, // 2: allstop.v1.PoolCommand.remove_node:type_name -> allstop.v1.RemoveNodeRequest
-	2,  // 3: allstop.v1.PoolCommand.reserve_build:type_name -> allstop.v1.BuildReservation
-	3,  // 4: allstop.v1.PoolCommand.submit_build:type_name -> allstop.v1.BuildSubmission
-	4,  // 5: allstop.v1.PoolCommand.assign_coordinator:type_name -> allstop.v1.CoordinatorAssignment
-	11, // 6: allstop.v1.PoolCommand.update_build:type_name -> allstop.v1.BuildUpdate
-	5,  // 7: allstop.v1.PoolCommand.cancel_queued_build:type_name -> allstop.v1.QueuedBuildCancellation
-	12, // 8: allstop.v1.PoolCommand.share_build:type_name -> allstop.v1.ShareBuildRequest
-	6,  // 9: allstop.v1.PoolCommand.expire_builds:type_name -> allstop.v1.BuildExpiry
-	13, // 10: allstop.v1.PoolCommand.revoke:type_name -> allstop.v1.Revocation
-	14, // 11: allstop.v1.PoolCommand.audit:type_name -> allstop.v1.AuditRecordList
-	15, // 12: allstop.v1.PoolCommand.withdraw_audit_record:type_name -> allstop.v1.AuditRecord
-	16, // 13: allstop.v1.PoolCommand.depart_node:type_name -> allstop.v1.NodeDeparture
-	15, // 14: allstop.v1.PoolCommand.audit_record:type_name -> allstop.v1.AuditRecord
-	1,  // 15: allstop.v1.PoolCommand.request:type_name -> allstop.v1.StampedRequest
-	17, // 16: allstop.v1.StampedRequest.stamp:type_name -> allstop.v1.RequestStamp
-	18, // 17: allstop.v1.BuildSubmission.request:type_name -> allstop.v1.SubmitBuildRequest
-	8,  // 18: allstop.v1.PoolSnapshot.nodes:type_name -> allstop.v1.NodeRecord
-	2,  // 19: allstop.v1.PoolSnapshot.reservations:type_name -> allstop.v1.BuildReservation
-	19, // 20: allstop.v1.PoolSnapshot.builds:type_name -> allstop.v1.BuildRecord
-	13, // 21: allstop.v1.PoolSnapshot.revocations:type_name -> allstop.v1.Revocation
-	15, // 22: allstop.v1.PoolSnapshot.audit_records:type_name -> allstop.v1.AuditRecord
-	20, // 23: allstop.v1.PoolSnapshot.markers:type_name -> allstop.v1.HistoryMarker
-	1,  // 24: allstop.v1.PoolSnapshot.requests:type_name -> allstop.v1.StampedRequest
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	9,  // 0: allstop.v1.PoolCommand.register_node:type_name -> allstop.v1.NodeRecord
+	10, // 1: allstop.v1.PoolCommand.drain_node:type_name -> allstop.v1.DrainNodeRequest
+	11, // 2: allstop.v1.PoolCommand.remove_node:type_name -> allstop.v1.RemoveNodeRequest
+	3,  // 3: allstop.v1.PoolCommand.reserve_build:type_name -> allstop.v1.BuildReservation
+	4,  // 4: allstop.v1.PoolCommand.submit_build:type_name -> allstop.v1.BuildSubmission
+	5,  // 5: allstop.v1.PoolCommand.assign_coordinator:type_name -> allstop.v1.CoordinatorAssignment
+	12, // 6: allstop.v1.PoolCommand.update_build:type_name -> allstop.v1.BuildUpdate
+	6,  // 7: allstop.v1.PoolCommand.cancel_queued_build:type_name -> allstop.v1.QueuedBuildCancellation
+	13, // 8: allstop.v1.PoolCommand.share_build:type_name -> allstop.v1.ShareBuildRequest
+	7,  // 9: allstop.v1.PoolCommand.expire_builds:type_name -> allstop.v1.BuildExpiry
+	14, // 10: allstop.v1.PoolCommand.revoke:type_name -> allstop.v1.Revocation
+	15, // 11: allstop.v1.PoolCommand.audit:type_name -> allstop.v1.AuditRecordList
+	16, // 12: allstop.v1.PoolCommand.withdraw_audit_record:type_name -> allstop.v1.AuditRecord
+	1,  // 13: allstop.v1.PoolCommand.add_known_names:type_name -> allstop.v1.NameList
+	17, // 14: allstop.v1.PoolCommand.depart_node:type_name -> allstop.v1.NodeDeparture
+	16, // 15: allstop.v1.PoolCommand.audit_record:type_name -> allstop.v1.AuditRecord
+	2,  // 16: allstop.v1.PoolCommand.request:type_name -> allstop.v1.StampedRequest
+	18, // 17: allstop.v1.StampedRequest.stamp:type_name -> allstop.v1.RequestStamp
+	19, // 18: allstop.v1.BuildSubmission.request:type_name -> allstop.v1.SubmitBuildRequest
+	9,  // 19: allstop.v1.PoolSnapshot.nodes:type_name -> allstop.v1.NodeRecord
+	3,  // 20: allstop.v1.PoolSnapshot.reservations:type_name -> allstop.v1.BuildReservation
+	20, // 21: allstop.v1.PoolSnapshot.builds:type_name -> allstop.v1.BuildRecord
+	14, // 22: allstop.v1.PoolSnapshot.revocations:type_name -> allstop.v1.Revocation
+	16, // 23: allstop.v1.PoolSnapshot.audit_records:type_name -> allstop.v1.AuditRecord
+	21, // 24: allstop.v1.PoolSnapshot.markers:type_name -> allstop.v1.HistoryMarker
+	2,  // 25: allstop.v1.PoolSnapshot.requests:type_name -> allstop.v1.StampedRequest
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_state_proto_init() }
@@ -1130,6 +1206,7 @@ func file_allstop_v1_pool_state_proto_init() {
 		(*PoolCommand_AddMarker)(nil),
 		(*PoolCommand_SetMaxRunningBuilds)(nil),
 		(*PoolCommand_ConfirmHistory)(nil),
+		(*PoolCommand_AddKnownNames)(nil),
 		(*PoolCommand_DepartNode)(nil),
 	}
 	type x struct{}
@@ -1138,7 +1215,7 @@ func file_allstop_v1_pool_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_pool_state_proto_rawDesc), len(file_allstop_v1_pool_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

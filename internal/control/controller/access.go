@@ -42,7 +42,11 @@ func (c *controller) synchronizeFor(ctx context.Context, roles ...identity.Role)
 
 // synchronizeForUser is synchronizeFor a user or an administrator.
 func (c *controller) synchronizeForUser(ctx context.Context) (identity.Identity, error) {
-	return c.synchronizeFor(ctx, identity.RoleUser, identity.RoleAdministrator)
+	user, err := c.synchronizeFor(ctx, identity.RoleUser, identity.RoleAdministrator)
+	if err != nil {
+		return user, err
+	}
+	return user, c.recordNames(ctx, user)
 }
 
 // readBuild authorizes the caller for the build, with a state that is current.

@@ -88,7 +88,7 @@ func (s *administrationService) RevokeCredential(ctx context.Context, request *p
 	if err != nil {
 		return nil, err
 	}
-	if err := checkSubject(identity.Role(request.Role), request.Name); err != nil {
+	if err := checkRevokedSubject(request); err != nil {
 		return nil, err
 	}
 	if !serialPattern.MatchString(request.Serial) {

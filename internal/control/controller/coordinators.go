@@ -57,7 +57,7 @@ func (c *controller) newCoordinator(record *pb.BuildRecord) *coordinator.Coordin
 		Record: record, Pool: c, Artifacts: c.artifacts, MaxStopDuration: c.config.MaxStopDuration, MaxClientSilence: c.config.MaxClientSilence,
 		DebugCopies: debugCopyStore{c, record.Id, record.Term}, HandleConfirmedEnd: func() { c.markEndConfirmed(record.Id) },
 		IsSessionAuthorized: func(session *pb.DebugSession) bool {
-			user := identity.Identity{Role: identity.Role(session.Role), Name: session.User, Serial: session.Serial}
+			user := identity.Identity{Role: identity.Role(session.Role), Name: session.User, Serial: session.Serial, Groups: identity.GroupSet(session.Groups)}
 			return c.CanReadBuild(user, record.Id) && !membership.IsRevoked(c.state.ListRevocations(), user)
 		},
 		RecordStopExpiry: func() error {

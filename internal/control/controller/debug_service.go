@@ -75,7 +75,7 @@ func (s *debugService) Attach(request *pb.AttachRequest, stream grpc.ServerStrea
 	saved := s.controller.startAuditWrite(newAuditCommand(record), nil)
 	logAuditRecord(record)
 	waitForRecord := sync.OnceValue(func() error { return s.controller.waitForAuditWrite(ctx, saved) })
-	request.Role, request.Serial = string(access.user.Role), access.user.Serial
+	request.Role, request.Serial, request.Groups = string(access.user.Role), access.user.Serial, string(access.user.Groups)
 	return access.server.Attach(ctx, access.user.Name, request, authorizeStream(s.controller, access.buildAccess, func(event *pb.DebugEvent) error {
 		if err := waitForRecord(); err != nil {
 			return err

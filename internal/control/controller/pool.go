@@ -157,7 +157,7 @@ func (c *controller) confirmHistory(ctx context.Context) error {
 }
 
 func (c *controller) CanReadBuild(user identity.Identity, build ids.Build) bool {
-	return user.Role == identity.RoleAdministrator || user.Role == identity.RoleUser && c.state.IsOwnedOrShared(build, user.Name)
+	return user.Role == identity.RoleAdministrator || user.Role == identity.RoleUser && c.state.IsOwnedOrShared(build, c.listShareNames(user)...)
 }
 
 func (c *controller) IsBuildOwner(user identity.Identity, build ids.Build) bool {

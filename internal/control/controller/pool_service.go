@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strconv"
 
 	"google.golang.org/grpc"
@@ -52,6 +51,9 @@ func (s *poolService) SubmitBuild(ctx context.Context, request *pb.SubmitBuildRe
 	}
 	raftStatus, _ := c.raft.GetStatus()
 	auditRecord := newAuditRecord(user, "submit", 0, poolstate.FormatBuildName(request.Program))
+	if names := request.Options.GetSharedWith(); len(names) > 0 {
+		auditRecord.Detail += fmt.Sprint(", shared with ", names)
+	}
 	result, err := c.applyAuditedCommand(ctx, auditRecord, &pb.PoolCommand{Request: stamped, Kind: &pb.PoolCommand_SubmitBuild{SubmitBuild: &pb.BuildSubmission{
 		Owner:               user.Name,
 		Request:             request,
@@ -63,7 +65,9 @@ func (s *poolService) SubmitBuild(ctx context.Context, request *pb.SubmitBuildRe
 	if record == nil {
 		return nil, err
 	}
-	return c.describeBuild(record), nil
+	buildStatus := c.describeBuild(record)
+	buildStatus.UnknownNames = c.state.ListUnknownNames(record.SharedWith)
+	return buildStatus, nil
 }
 
 func (s *poolService) findSubmittedBuild(user identity.Identity, uploadID string) *pb.BuildRecord {
@@ -74,6 +78,9 @@ func (s *poolService) findSubmittedBuild(user identity.Identity, uploadID string
 
 func (s *poolService) checkSubmission(ctx context.Context, user identity.Identity, request *pb.SubmitBuildRequest) error {
 	if err := checkUploadID(request.UploadId); err != nil {
+		return err
+	}
+	if err := checkShareNames(request.Options.GetSharedWith()); err != nil {
 		return err
 	}
 	if len(request.Program.GetModules()) == 0 {
@@ -198,41 +205,6 @@ func (c *controller) listControllers() *pb.ControllerList {
 		})
 	}
 	return list
-}
-
-func (s *poolService) ShareBuild(ctx context.Context, request *pb.ShareBuildRequest) (*pb.ShareBuildResponse, error) {
-	c := s.controller
-	access, err := c.readBuild(ctx, request.Build)
-	if err != nil {
-		return nil, err
-	}
-	users := slices.Concat(request.AddedUsers, request.RemovedUsers)
-	if len(users) == 0 {
-		return &pb.ShareBuildResponse{SharedWith: access.record.SharedWith}, nil
-	}
-	if access.user.Role != identity.RoleAdministrator && access.user.Name != access.record.Owner {
-		return nil, status.Errorf(codes.PermissionDenied, "only its owner %s or an administrator can share build b-%d", access.record.Owner, request.Build)
-	}
-	if len(users) > limits.SharedUserCount {
-		return nil, status.Errorf(codes.InvalidArgument, "the request names %d users, and the limit is %d", len(users), limits.SharedUserCount)
-	}
-	for _, user := range users {
-		if err := checkSubject(identity.RoleUser, user); err != nil {
-			return nil, err
-		}
-	}
-	auditRecord := newAuditRecord(access.user, "share", request.Build, fmt.Sprintf("added %v, removed %v", request.AddedUsers, request.RemovedUsers))
-	command := &pb.PoolCommand{Kind: &pb.PoolCommand_ShareBuild{ShareBuild: request}}
-	if err := c.applyRequest(ctx, fmt.Sprint("shares ", request.Build), auditRecord, command); err != nil {
-		return nil, err
-	}
-	if len(request.RemovedUsers) > 0 {
-		if err := c.waitForAccessChange(ctx); err != nil {
-			return nil, err
-		}
-	}
-	record, err := c.state.FindBuild(request.Build)
-	return &pb.ShareBuildResponse{SharedWith: record.GetSharedWith()}, c.convertError(err)
 }
 
 func (s *poolService) ListAuditRecords(ctx context.Context, request *pb.BuildRequest) (*pb.AuditRecordList, error) {

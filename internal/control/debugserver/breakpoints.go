@@ -48,7 +48,7 @@ func (s *Server) SetBreakpoints(ctx context.Context, user string, request *pb.Se
 			return err
 		}
 		session.saved = &pb.DebugSession{
-			Id: request.Session, User: user, Role: session.saved.Role, Serial: session.saved.Serial,
+			Id: request.Session, User: user, Role: session.saved.Role, Serial: session.saved.Serial, Groups: session.saved.Groups,
 			StopOnFailure: request.StopOnFailure, StopOnEntry: request.StopOnEntry,
 			Breakpoints: s.assignBreakpointIDs(request.Breakpoints, session.saved.Breakpoints),
 		}

@@ -47,7 +47,7 @@ func (s *Server) Attach(ctx context.Context, user string, request *pb.AttachRequ
 		}
 		if err == nil && (attached.saved.Role != request.Role || attached.saved.Serial != request.Serial) {
 			attached.saved = proto.CloneOf(attached.saved)
-			attached.saved.Role, attached.saved.Serial = request.Role, request.Serial
+			attached.saved.Role, attached.saved.Serial, attached.saved.Groups = request.Role, request.Serial, request.Groups
 			attached.savedVersion = s.requestSave()
 		}
 		return err

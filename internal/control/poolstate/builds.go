@@ -96,6 +96,7 @@ func (s *State) submitBuild(submission *pb.BuildSubmission, timeUnixMs int64) (*
 		Name:             FormatBuildName(request.Program),
 		Program:          request.Program,
 		Options:          request.Options,
+		SharedWith:       mergeNames(request.Options.GetSharedWith()),
 		SubmitTimeUnixMs: timeUnixMs,
 		Coordinator:      s.chooseCoordinator(submission.Controllers),
 		Term:             1,

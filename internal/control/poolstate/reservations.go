@@ -19,12 +19,14 @@ func (s *State) FindReservation(owner, uploadID string) (build ids.Build, found 
 	return build, found
 }
 
-// IsOwnedOrShared reports whether user owns the build or its reservation, or the build is shared with user.
-func (s *State) IsOwnedOrShared(build ids.Build, user string) bool {
+// IsOwnedOrShared reports whether one of names owns the build or its reservation, or the build is shared with one.
+func (s *State) IsOwnedOrShared(build ids.Build, names ...string) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	reservation := s.reservations[build]
-	return reservation != nil && (reservation.Owner == user || slices.Contains(s.builds[build].GetSharedWith(), user))
+	return reservation != nil && slices.ContainsFunc(names, func(name string) bool {
+		return reservation.Owner == name || slices.Contains(s.builds[build].GetSharedWith(), name)
+	})
 }
 
 // IsExpired reports whether the build's id was allocated and its retention time has passed.

@@ -63,6 +63,7 @@ type State struct {
 	builds, unended map[ids.Build]*pb.BuildRecord
 	revocations     []*pb.Revocation
 	auditRecords    []*pb.AuditRecord
+	knownNames      []string
 	// requests has the last of the requestCount stamped requests.
 	requests     []*pb.StampedRequest
 	requestCount uint64
@@ -139,6 +140,9 @@ func (s *State) ApplyCommand(index uint64, data []byte) (any, error) {
 		changesView = false
 	case *pb.PoolCommand_ShareBuild:
 		result.Record, result.Err = s.shareBuild(kind.ShareBuild)
+		changesView = false
+	case *pb.PoolCommand_AddKnownNames:
+		s.knownNames = mergeNames(s.knownNames, kind.AddKnownNames.Names)
 		changesView = false
 	case *pb.PoolCommand_Audit:
 		s.addAuditRecords(kind.Audit.Records...)
@@ -240,6 +244,7 @@ func (s *State) EncodeSnapshot() ([]byte, error) {
 		Builds:           listValues(s.builds),
 		Revocations:      s.revocations,
 		AuditRecords:     s.auditRecords,
+		KnownNames:       s.knownNames,
 		Markers:          s.markers,
 		CommandIndex:     s.commandIndex,
 		Requests:         s.requests,
@@ -268,7 +273,7 @@ func (s *State) loadSnapshot(snapshot *pb.PoolSnapshot) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.viewIndex, s.lastBuild, s.maxRunningBuilds = snapshot.ViewIndex, snapshot.LastBuild, snapshot.MaxRunningBuilds
-	s.revocations, s.auditRecords = snapshot.Revocations, snapshot.AuditRecords
+	s.revocations, s.auditRecords, s.knownNames = snapshot.Revocations, snapshot.AuditRecords, snapshot.KnownNames
 	s.markers, s.commandIndex, s.isHistoryUnconfirmed = snapshot.Markers, snapshot.CommandIndex, snapshot.IsHistoryUnconfirmed
 	s.hasLostNodeHistory = snapshot.HasLostNodeHistory
 	s.requests, s.requestCount = snapshot.Requests, snapshot.RequestCount
