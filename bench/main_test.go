@@ -27,6 +27,7 @@ func TestScenariosRunAgainstExistingCluster(t *testing.T) {
 		"pool":        "--builds 7 --threads-per-node 100 --rate-per-node 100 --compilers-per-node 0 --duration 2s --stop-interval 200ms --snapshot-interval 2",
 		"pool-storms": typical + " --builds 2 --snapshot-interval 0",
 		"silent":      typical,
+		"storms":      "--native --storm-threads 2 --storms 2 --storm-interval-ms 500 --steps 2",
 		"overload":    "--sessions 2 --threads 10 --duration 200ms",
 		"messages":    "--threads 8 --rounds 70 --repeats 1",
 		"round-trips": "--threads 3 --rounds 5",

@@ -80,8 +80,12 @@ func (r typicalResult) getMessageRate() float64 {
 // defineStorms is the main scenario: targets 1, 3, 4, 6 and 7 on one typical build.
 func defineStorms(flags *flag.FlagSet) func(context.Context, *environment) error {
 	options := defineStormOptions(flags)
+	isNative := flags.Bool("native", false, "hit in one C program for each storm thread, which needs cc and a slot; only --storms, --storm-threads, --storm-interval-ms and --steps apply")
 	return func(ctx context.Context, env *environment) error {
 		run := &stormRun{stormOptions: options, env: env}
+		if *isNative {
+			return run.driveNativeStorms(ctx)
+		}
 		if err := run.driveBuild(ctx); err != nil {
 			fmt.Println("the run did not finish, so its result is unchecked")
 			printRows(run.listStopRows())
@@ -215,7 +219,8 @@ func (r *stormRun) countThreads(threads []dapclient.Thread) map[int]int {
 // isMultiple reports whether count is a multiple of interval. An interval of 0 has no multiples.
 func isMultiple(count, interval int) bool { return interval > 0 && count%interval == 0 }
 
-func (r *stormRun) measureStorm(ctx context.Context, stopped dapclient.Stopped) error {
+// addStopSamples records the phases of a storm's stop, and returns the time of its first hit.
+func (r *stormRun) addStopSamples(stopped dapclient.Stopped) time.Time {
 	timing := stopped.Timing
 	hitTime, openTime := time.Unix(0, timing.FirstHitUnixNs), time.Unix(0, timing.OpenUnixNs)
 	r.hitToStopped.addSample(stopped.Time.Sub(hitTime))
@@ -228,7 +233,11 @@ func (r *stormRun) measureStorm(ctx context.Context, stopped dapclient.Stopped) 
 	r.slowestParks.addSample(time.Duration(timing.SlowestParkNs))
 	r.slowestFreezes.addSample(time.Duration(timing.SlowestFreezeNs))
 	r.slowestTotals.addSample(time.Duration(timing.SlowestTotalNs))
+	return hitTime
+}
 
+func (r *stormRun) measureStorm(ctx context.Context, stopped dapclient.Stopped) error {
+	hitTime := r.addStopSamples(stopped)
 	listings, pipelined := &r.sequentialListings, len(r.hitToStopped)%2 == 0
 	if pipelined {
 		listings = &r.pipelinedListings

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/google/go-dap"
@@ -250,6 +251,70 @@ func TestKilledDebuggerLeavesNoTrapInAStep(t *testing.T) {
 	runScript(t, directory, "touch flag1 flag2")
 	require.Equal(t, "succeeded", cluster.WaitForBuild(build).State)
 	require.Equal(t, "0\n1\n2\n", e2e.ReadFile(directory+"/first"))
+}
+
+const signalledBuild = `
+SOURCE = """#include <signal.h>
+void visit(void) {}
+int main(void) {
+  sigset_t mask;
+  sigfillset(&mask), sigprocmask(SIG_BLOCK, &mask, 0);
+  while (sigwaitinfo(&mask, 0) < 0) continue;
+  visit();
+}
+"""
+def wait_for_signal(program):
+    run_command(["./signalled", get_param("nonce")], inputs = program)
+def main():
+    program = run_command(["cc", "-g", "main.c", "-o", "signalled"], inputs = {"main.c": write_artifact(SOURCE)}, outputs = ["signalled"]).outputs
+    for thread in [spawn_thread(wait_for_signal, program) for _ in range(200)]:
+        join_thread(thread)
+`
+
+// The agents are suspended until all processes are at the breakpoint, so the hits are simultaneous on a machine of any speed.
+func Test200ProcessesThatHitTogetherGiveOneStop(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	harness.SkipWithoutPrograms(t, "cc")
+	cluster, nonce, ctx := harness.StartCluster(t, 8, "--controllers", "1", "--slots", "200"), t.TempDir(), harness.NewContext(t)
+	build := cluster.SubmitProgram(signalledBuild, "nonce="+nonce)
+	pauseAtReport(t, cluster, build, "native", "200 native threads of signalled", "sigtimedwait")
+	e := editor{Client: attachEditor(t, cluster, build, ""), t: t}
+	require.NoError(t, e.CallAdapter(ctx, "setFunctionBreakpoints", dap.SetFunctionBreakpointsArguments{Breakpoints: []dap.FunctionBreakpoint{{Name: "visit"}}}, nil))
+	e.continueBuild()
+	pids := e2e.ListProcesses("./signalled", nonce)
+	require.Len(t, pids, 200)
+	waitForState := func(pattern string) {
+		for _, pid := range pids {
+			harness.WaitUntil(t, pattern, func() bool {
+				return regexp.MustCompile(pattern).MatchString(e2e.ReadFile(fmt.Sprintf("/proc/%d/status", pid)))
+			})
+		}
+	}
+	signalNodes := func(signal syscall.Signal) {
+		for _, member := range cluster.ListMembers() {
+			if member.Role == "node" {
+				require.NoError(t, syscall.Kill(member.PID, signal))
+			}
+		}
+	}
+	waitForState(`(?s)State:\tS.*TracerPid:\t[1-9]`)
+	signalNodes(syscall.SIGSTOP)
+	for _, pid := range pids {
+		require.NoError(t, syscall.Kill(pid, syscall.SIGUSR1))
+	}
+	waitForState(`State:\tt`)
+	signalNodes(syscall.SIGCONT)
+	_, err := e.WaitForStop(ctx)
+	require.NoError(t, err)
+	hitCount := 0
+	for _, thread := range cluster.WaitForCompleteStop(build).Threads {
+		if thread.Hit {
+			hitCount++
+		}
+	}
+	require.Equal(t, 200, hitCount)
+	cluster.RunAllstop("resume", build).RequireSuccess(t)
+	require.Equal(t, "succeeded", cluster.WaitForBuild(build).State)
 }
 
 // A cached command stays traced between the breakpoints.

@@ -67,6 +67,8 @@ type thread struct {
 	holdingStep *activeStep
 	// hasTakenSingleStep is set from a single step of the instruction in place until its SIGTRAP.
 	hasTakenSingleStep bool
+	// passCount is the number of times that the thread has reached the site of a breakpoint.
+	passCount int
 	// awaitedPID is a process that the thread is about to trace, or 0.
 	awaitedPID int
 	// mayCheckLeaks is set once the thread may be on its way into a check of LeakSanitizer.

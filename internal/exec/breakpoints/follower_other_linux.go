@@ -21,5 +21,8 @@ func (f *Follower) AttachThreads(step *Step) {
 	f.table.current.Load().reportProblem("breakpoints in native code need amd64, and this machine is " + runtime.GOARCH)
 }
 
+// AwaitConcurrentHits returns at once.
+func (f *Follower) AwaitConcurrentHits(<-chan struct{}) {}
+
 // IsTracingLauncher is always false.
 func (f *Follower) IsTracingLauncher() bool { return false }

@@ -76,6 +76,7 @@ func (f *Follower) handleArrival(t *thread, registers *unix.PtraceRegs, isAfterS
 
 // findHit returns nil unless the condition of any breakpoint at site is true or fails.
 func (f *Follower) findHit(t *thread, site *site, registers *unix.PtraceRegs) (hit *pb.Hit) {
+	t.passCount += min(len(site.uses), 1)
 	for _, use := range site.uses {
 		if f.getVersion().findBreakpoint(use.breakpointID) == nil {
 			continue

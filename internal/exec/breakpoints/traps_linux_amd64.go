@@ -38,6 +38,8 @@ type process struct {
 	stepAddress    uint64
 	hasLeakChecker bool
 	trapSignal     processSignalState
+	// hasBreakpoint is set if any trap is that of a breakpoint.
+	hasBreakpoint bool
 	// isStepping is set while one of its threads has a step.
 	isStepping bool
 }
@@ -108,7 +110,7 @@ func (p *process) writeTraps(mappings []backtrace.Mapping, isActive bool) (err e
 	if isActive && p.stepAddress == 0 && len(mappings) > 0 {
 		isActive, err = false, errors.New("it has no vDSO")
 	}
-	p.traps = map[uint64]trap{}
+	p.traps, p.hasBreakpoint = map[uint64]trap{}, false
 	for _, mapping := range mappings {
 		m := p.modules[mappedFile{mapping.FileID, mapping.Path}]
 		if m == nil || mapping.IsShared {
@@ -125,7 +127,7 @@ func (p *process) writeTraps(mappings []backtrace.Mapping, isActive bool) (err e
 			}
 			isInserted, expected := isActive && (len(site.uses) > 0 || site.isDestination || p.needsHook(site.hook)), site.firstByte
 			if p.traps[address] = (trap{site, isInserted}); isInserted {
-				expected = trapOpcode
+				expected, p.hasBreakpoint = trapOpcode, p.hasBreakpoint || len(site.uses) > 0
 			}
 			if content[0] != expected {
 				err = cmp.Or(err, p.writeMemory(address, []byte{expected}))

@@ -297,6 +297,9 @@ func (t *supervisedTree) freezeProcesses(thawed, killed <-chan struct{}, confirm
 		case <-killed:
 		}
 	}
+	if follower := t.breakpoints.follower; follower != nil {
+		follower.AwaitConcurrentHits(thawed)
+	}
 	t.tracer.HoldStops()
 	boost := kernel.PriorityBoost{Nice: kernel.BoostNice}
 	defer boost.RestorePriorities(t.supervisor.process.Process.Pid, t.platform.isInPlace)

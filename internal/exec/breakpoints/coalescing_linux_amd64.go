@@ -1,0 +1,59 @@
+package breakpoints
+
+import (
+	"fmt"
+	"time"
+
+	"allstop/internal/base/wakeup"
+	"allstop/internal/exec/command/kernel"
+)
+
+const (
+	// coalescingWindow is how much later than the first hit another one belongs to the same stop, in real time and in a thread's CPU time.
+	coalescingWindow = time.Millisecond
+	// coalescingTimeout bounds the wait for threads to get that CPU time. It leaves the freeze most of epoch.ReportTimeout.
+	coalescingTimeout = 50 * time.Millisecond
+)
+
+// threadProgress has two counters of one thread, which only rise.
+type threadProgress struct {
+	passCount int
+	cpuTime   time.Duration
+}
+
+// AwaitConcurrentHits precedes a freeze. It lets each thread whose process has a breakpoint run for coalescingWindow, unless it waits or reaches one.
+// Otherwise a thread that is just before its breakpoint would cause another stop directly after the resume. It ends early once abandoned closes.
+func (f *Follower) AwaitConcurrentHits(abandoned <-chan struct{}) {
+	if f.config.Table.IsEmpty() {
+		return
+	}
+	initial := map[int]threadProgress{}
+	for startTime := time.Now(); !wakeup.IsClosed(abandoned); time.Sleep(coalescingWindow) {
+		passCounts := map[int]int{}
+		<-f.config.Tracer.SubmitOperation(func() {
+			for tid, t := range f.threads {
+				if t.isRunning && t.process != nil && t.process.hasBreakpoint {
+					passCounts[tid] = t.passCount
+				}
+			}
+		})
+		isAnyAwaited, isFirst := false, len(initial) == 0
+		for tid, passCount := range passCounts {
+			directory, present := kernel.ThreadStatus{PID: tid, TID: tid}.GetPath(), threadProgress{passCount: passCount}
+			statistics, _ := kernel.ReadFile(directory + "schedstat") // The thread may have ended, also before the next read.
+			_, _ = fmt.Sscan(string(statistics), &present.cpuTime)
+			letter, _ := kernel.ReadStateLetter(directory)
+			hasTime := time.Since(startTime) < coalescingTimeout
+			if _, isKnown := initial[tid]; !isKnown && (hasTime || isFirst) {
+				initial[tid], isAnyAwaited = present, true
+			}
+			// In the state t, the thread has a stop that the tracer is about to see.
+			if first, isKnown := initial[tid]; isKnown && passCount == first.passCount && present.cpuTime-first.cpuTime < coalescingWindow {
+				isAnyAwaited = isAnyAwaited || letter == 't' || letter == 'R' && hasTime
+			}
+		}
+		if !isAnyAwaited {
+			return
+		}
+	}
+}
