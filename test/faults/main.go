@@ -31,9 +31,9 @@ type options struct {
 	faultCount, faultsPerCluster, parallelCount         int
 	nodeCount, buildCount, peerCount                    int
 	duration, buildTimeout, maxClockSkew                time.Duration
-	stopsOnFailure, runsNinja                           bool
 	// hasDepartures selects the faults of departures.go.
-	hasDepartures bool
+	hasDepartures                             bool
+	stopsOnFailure, runsNinja, hitsNativeCode bool
 	// networkKinds is nil for faults of processes and disks.
 	networkKinds []string
 	// hasMachineFaults means that networkKinds is from machineKinds.
@@ -56,6 +56,7 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.IntVar(&o.peerCount, "peers", 6, "threads of each build that exchange messages, at least 4; as many run commands")
 	flags.DurationVar(&o.buildTimeout, "build-timeout", 5*time.Minute, "time after which a build counts as hung")
 	flags.BoolVar(&o.stopsOnFailure, "stop-on-failure", false, "also stop at the tasks' failures, and restart them there")
+	flags.BoolVar(&o.hitsNativeCode, "native-hits", false, "also stop at a breakpoint in the commands, and step them")
 	flags.BoolVar(&o.runsNinja, "ninja", false, "make the debugged builds Ninja builds with local and remote edges")
 	flags.BoolVar(&o.hasDepartures, "departures", false, "end nodes with SIGTERM instead, some with a crash during the handover")
 	flags.Func("network", "inject network faults of these `kinds` instead: all, or a list of "+strings.Join(networkKinds, ","), func(text string) (err error) {

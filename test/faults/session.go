@@ -22,6 +22,8 @@ const (
 	holdTimeout = 5500 * time.Millisecond
 	// failureTimeout exceeds the time between two intended failures of a task.
 	failureTimeout = 3 * time.Second
+	// nativeFunction is called by every command of the workloads.
+	nativeFunction = "native:write"
 )
 
 // session stops, inspects, steps and resumes one build. It records failed requests and carries on.
@@ -86,6 +88,10 @@ func (s *session) attachAdapter(ctx context.Context) {
 
 func setExceptionFilters(ctx context.Context, adapter *dapclient.Client, filters ...string) error {
 	return adapter.CallAdapter(ctx, "setExceptionBreakpoints", dapclient.Object{"filters": append([]string{}, filters...)}, nil)
+}
+
+func setFunctionBreakpoints(ctx context.Context, adapter *dapclient.Client, breakpoints ...dap.FunctionBreakpoint) error {
+	return adapter.CallAdapter(ctx, "setFunctionBreakpoints", dapclient.Object{"breakpoints": append([]dap.FunctionBreakpoint{}, breakpoints...)}, nil)
 }
 
 // runCycle lets the build run, stops it, inspects it, perhaps steps and restarts threads, and resumes it.
@@ -193,6 +199,11 @@ func (s *session) stopBuild(ctx context.Context, fault *trigger) bool {
 			return setExceptionFilters(ctx, s.adapter, "failure")
 		}) && s.waitForStopEvent(ctx, failureTimeout)
 		waitUntil(ctx, hangTimeout, func() bool { return setExceptionFilters(ctx, s.adapter) == nil })
+	case s.adapter != nil && s.options.hitsNativeCode && s.random.IntN(2) == 0:
+		isStopped = s.recordRequest(ctx, record.Request{Action: record.ActionBreakpoint, IsDAP: true}, func(ctx context.Context) error {
+			return setFunctionBreakpoints(ctx, s.adapter, dap.FunctionBreakpoint{Name: nativeFunction})
+		}) && s.waitForStopEvent(ctx, failureTimeout)
+		waitUntil(ctx, hangTimeout, func() bool { return setFunctionBreakpoints(ctx, s.adapter) == nil })
 	case s.adapter != nil && method == 0:
 		breakpoint := dap.SourceBreakpoint{Line: s.breakpointLine}
 		isStopped = s.recordRequest(ctx, record.Request{Action: record.ActionBreakpoint, IsDAP: true}, func(ctx context.Context) error {
@@ -237,6 +248,9 @@ func (s *session) stepThread(ctx context.Context, fault *trigger) {
 		}
 		return thread.State == "stopped" && isSteppable && len(thread.Frames) > 0
 	})
+	if hit := s.listThreads(func(thread dapclient.Thread) bool { return thread.Hit && thread.Activity == "command" }); s.options.hitsNativeCode && len(hit) > 0 {
+		peers = hit
+	}
 	if len(peers) == 0 {
 		return
 	}

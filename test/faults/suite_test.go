@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -66,6 +67,17 @@ func TestShortRunWithDeparturesKeepsPromises(t *testing.T) {
 	report := requireCleanRun(t, "--departures", "--seed", "1", "--faults", "10", "--parallel", "1")
 	require.Equal(t, 10, report.Counts["faults"])
 	require.Positive(t, report.CheckCounts[checker.RuleHandoverLosesNothing])
+}
+
+func TestShortRunsWithNativeHitsKeepPromises(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	if runtime.GOARCH != "amd64" {
+		t.Skip("native breakpoints need amd64")
+	}
+	for _, runsNinja := range []string{"--ninja=false", "--ninja"} {
+		report := requireCheckedRun(t, []checker.Rule{checker.RuleThreadFrozen, checker.RuleCommandFrozen}, "--native-hits", runsNinja, "--seed", "1", "--faults", "5", "--parallel", "1", "--nodes", "5")
+		require.Positive(t, report.Counts[checker.CountNativeHits])
+	}
 }
 
 func TestShortRunWithNetworkFaultsKeepsPromises(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"allstop/internal/base/ids"
+	"allstop/test/dapclient"
 	"allstop/test/faults/record"
 )
 
@@ -12,6 +13,9 @@ const countFaults = "faults"
 
 // CountRemoteSteps is the key in Report.Counts of the steps of Ninja builds that are known to have run on a node.
 const CountRemoteSteps = "Ninja steps that ran on a node"
+
+// CountNativeHits is the key of the stops at which a thread has hit within its command.
+const CountNativeHits = "stops with a native hit"
 
 func (c *checker) addDuration(name string, duration time.Duration) {
 	c.report.Durations[name] = append(c.report.Durations[name], duration)
@@ -63,6 +67,9 @@ func (c *checker) measureBuild(b *build) {
 		}
 		epoch = entry.Snapshot.Epoch
 		counts["stops"]++
+		if slices.ContainsFunc(entry.Snapshot.Threads, func(thread dapclient.Thread) bool { return thread.Hit && thread.Activity == "command" }) {
+			counts[CountNativeHits]++
+		}
 		if !entry.Snapshot.Complete {
 			counts["stops that were partial"]++
 			if !c.header.IsExternal && !c.hasFault(entry.Start, entry.End, func(*record.Fault) bool { return true }) {
