@@ -5,6 +5,7 @@ import (
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
+	"allstop/internal/exec/breakpoints"
 	"allstop/internal/language/interpreter"
 	"allstop/internal/node/executor"
 	"allstop/internal/node/gate"
@@ -64,10 +65,7 @@ func (h nativeHits) handleHit(ctx context.Context, hit *pb.Hit) {
 			b.gate.AdvanceStop()
 		}
 	})
-	select {
-	case <-released:
-	case <-ctx.Done():
-	}
+	breakpoints.AwaitRelease(ctx, released)
 }
 
 // TryWriteMessage implements breakpoints.PassHandler, as threadRun.WriteLogpoint does for Starlark.

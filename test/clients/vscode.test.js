@@ -172,3 +172,32 @@ test("a deadlocked C test among 300 commands is traced to its source line", asyn
   await workbench.expandRow("variables", "Processes");
   await workbench.getRows("variables", /pid 100.*ledger_test 217/).waitFor();
 });
+
+test("a breakpoint in a C source stops its command, which then steps", async (testContext) => {
+  const fixture = new Fixture(testContext);
+  const program = fixture.copyProgram("test/clients/programs/native.star");
+  const line = findLine(fixture.copyProgram("examples/deadlock/ledger_test.c", "ledger_test.c"), "atoi(argument)");
+  const bodyLine = findLine(path.join(path.dirname(program), "ledger_test.c"), "pthread_mutex_lock(&source->lock)");
+  const workbench = await Workbench.open(fixture, program);
+  const openFile = async (name) => {
+    await workbench.page.locator(".explorer-folders-view .monaco-list-row", { hasText: name }).dblclick();
+    await workbench.page.locator(".tab.active", { hasText: name }).waitFor();
+  };
+  await openFile("ledger_test.c");
+  await workbench.addBreakpoint(line);
+  await openFile("build.star");
+
+  await workbench.page.keyboard.press("F5");
+  await workbench.waitForFrame("run_transfer", line, "ledger_test.c");
+  await workbench.clickDebugAction("Step Over");
+  await workbench.waitForFrame("run_transfer", line + 1, "ledger_test.c");
+  await workbench.getRows("variables", /^number\s*[=:]\s*7/).waitFor();
+  await workbench.clickDebugAction("Step Into");
+  await workbench.waitForFrame("transfer", bodyLine, "ledger_test.c");
+  await workbench.getRows("variables", /^amount\s*[=:]\s*25/).waitFor();
+  await workbench.clickDebugAction("Step Out");
+  await workbench.waitForFrame("run_transfer", line + 2, "ledger_test.c");
+
+  await workbench.clickDebugAction("Continue");
+  await workbench.waitForConsoleText(/Build b-\d+ succeeded/);
+});

@@ -60,10 +60,7 @@ func (g *gate) sendBreakpointStatus(status *pb.BreakpointStatus) {
 func (g *gate) newHitHandler(getThread func() uint32) breakpoints.HitHandler {
 	return func(ctx context.Context, hit *pb.Hit) {
 		if hit.Thread = getThread(); g.commands.GetBreakpoints().FilterHit(ctx, hit, clientPasses{g, hit.Thread}) {
-			select {
-			case <-g.addHit(hit):
-			case <-ctx.Done():
-			}
+			breakpoints.AwaitRelease(ctx, g.addHit(hit))
 		}
 	}
 }

@@ -29,15 +29,15 @@ func (f *Follower) AwaitConcurrentHits(abandoned <-chan struct{}) {
 	}
 	initial := map[int]threadProgress{}
 	for startTime := time.Now(); !wakeup.IsClosed(abandoned); time.Sleep(coalescingWindow) {
-		passCounts := map[int]int{}
+		passCounts, isAnyAwaited, isFirst := map[int]int{}, false, len(initial) == 0
 		<-f.config.Tracer.SubmitOperation(func() {
+			isAnyAwaited = f.unsettledHitCount.Load() > 0
 			for tid, t := range f.threads {
 				if t.isRunning && t.process != nil && t.process.hasBreakpoint {
 					passCounts[tid] = t.passCount
 				}
 			}
 		})
-		isAnyAwaited, isFirst := false, len(initial) == 0
 		for tid, passCount := range passCounts {
 			directory, present := kernel.ThreadStatus{PID: tid, TID: tid}.GetPath(), threadProgress{passCount: passCount}
 			statistics, _ := kernel.ReadFile(directory + "schedstat") // The thread may have ended, also before the next read.

@@ -39,6 +39,9 @@ type Follower struct {
 	stepping    *activeStep
 	stepVersion *version
 
+	// unsettledHitCount is the number of calls of the HitHandler that have neither returned nor begun to wait.
+	unsettledHitCount atomic.Int64
+
 	// launcherTID is the supervisor's thread that starts the command, until the first program has been executed.
 	launcherTID int
 	// tracedLauncherTID is that thread for as long as it is traced on behalf of the follower.

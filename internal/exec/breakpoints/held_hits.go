@@ -31,6 +31,25 @@ func (h HeldHits) ReleaseHits(consumed []*pb.Hit) {
 	}
 }
 
+// settlementKey selects the function with which a HitHandler tells a freeze that it need not wait for this hit any longer.
+type settlementKey struct{}
+
+func settleHit(ctx context.Context) {
+	if settle, isAwaited := ctx.Value(settlementKey{}).(func()); isAwaited {
+		settle()
+	}
+}
+
+// AwaitRelease must be the only wait of a HitHandler, other than FilterHit. A freeze waits until the handler has got there or returned,
+// so the report of a stop has every hit that precedes it.
+func AwaitRelease(ctx context.Context, released <-chan struct{}) {
+	settleHit(ctx)
+	select {
+	case <-released:
+	case <-ctx.Done():
+	}
+}
+
 // PassHandler connects the passes of one command to the coordinator.
 type PassHandler interface {
 	// CountPass reports whether this pass satisfies the hit condition of its breakpoint.
@@ -47,7 +66,11 @@ const maxMessageDelay = 100 * time.Millisecond
 func (t *Table) FilterHit(ctx context.Context, hit *pb.Hit, handler PassHandler) bool {
 	hit.BreakpointIds = slices.DeleteFunc(hit.BreakpointIds, func(id uint32) bool {
 		index := slices.IndexFunc(hit.Native.GetMessages(), func(message *pb.NativeMessage) bool { return message.BreakpointId == id })
-		if (hit.Text == "" || index >= 0) && t.current.Load().findBreakpoint(id).GetHitCondition() != "" && !handler.CountPass(ctx, id) {
+		isCounted := (hit.Text == "" || index >= 0) && t.current.Load().findBreakpoint(id).GetHitCondition() != ""
+		if isCounted || index >= 0 {
+			settleHit(ctx) // A freeze never waits for the coordinator.
+		}
+		if isCounted && !handler.CountPass(ctx, id) {
 			return true
 		}
 		for delay := time.Millisecond; index >= 0 && !handler.TryWriteMessage(ctx, hit.Native.Messages[index]) && wakeup.SleepFor(ctx, delay); {

@@ -1,9 +1,11 @@
 package breakpoints
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"strings"
+	"sync"
 	"unsafe"
 
 	"github.com/go-delve/delve/pkg/dwarf/op"
@@ -105,8 +107,11 @@ func (f *Follower) findHit(t *thread, site *site, registers *unix.PtraceRegs) (h
 // reportHit holds t while the HitHandler runs.
 func (f *Follower) reportHit(t *thread, hit *pb.Hit) {
 	t.isAtHit = true
+	f.unsettledHitCount.Add(1)
 	go func(handleHit HitHandler) {
-		handleHit(f.ctx, hit)
+		settle := sync.OnceFunc(func() { f.unsettledHitCount.Add(-1) })
+		handleHit(context.WithValue(f.ctx, settlementKey{}, settle), hit)
+		settle()
 		f.config.Tracer.SubmitOperation(func() { t.isAtHit = false })
 	}(f.config.HandleHit)
 }

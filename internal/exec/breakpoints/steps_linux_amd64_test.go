@@ -33,10 +33,7 @@ func (f *fixture) startSteppedCommand(argv ...string) *steppedCommand {
 	f.t.Cleanup(s.command.Close)
 	require.NoError(f.t, s.command.StartProcess(f.t.Context(), command.Process{Argv: argv, Env: os.Environ(), HandleHit: func(ctx context.Context, hit *pb.Hit) {
 		s.arrived <- hit
-		select {
-		case <-s.released:
-		case <-ctx.Done():
-		}
+		breakpoints.AwaitRelease(ctx, s.released)
 	}}))
 	s.waitForHit(nil)
 	return s

@@ -110,8 +110,8 @@ class Workbench {
   }
 
   /** Waits until the Call Stack view lists a frame of functionName at line, and the editor has moved to it. */
-  async waitForFrame(functionName, line) {
-    await this.getRows("call-stack", new RegExp(`^${functionName}\\s*build\\.star\\s*${line}:1`)).waitFor();
+  async waitForFrame(functionName, line, fileName = "build.star") {
+    await this.getRows("call-stack", new RegExp(`^${functionName}\\s*${fileName}\\s*${line}:1`)).waitFor();
     await this.page.locator(".statusbar-item", { hasText: `Ln ${line},` }).waitFor();
     await this.page.locator(".editor-instance .debug-top-stack-frame-line").first().waitFor();
   }
