@@ -39,6 +39,28 @@ func (c *Coordinator) RefreshStop() {
 	}
 }
 
+// announceRecovery tells the sessions once all lost shards have been recovered, and every member has reported its threads as stopped.
+func (c *Coordinator) announceRecovery() {
+	isPending := func(m *member) bool {
+		return m.report == nil || m.report.UnconfirmedCount > 0 || c.lacksRecoveredShard(m)
+	}
+	if c.phase != PhaseStopped || c.stop.revision.Snapshot.Complete || c.stop.lateNoticeSent || slices.ContainsFunc(c.members, isPending) {
+		return
+	}
+	hasLostShard := false
+	for id, shard := range c.stop.revision.Shards {
+		if shard.State == stateLost && !shard.IsUnplaced {
+			if hasLostShard = true; c.findOwner(ids.Shard(id)) == nil {
+				return
+			}
+		}
+	}
+	if hasLostShard {
+		c.stop.lateNoticeSent = true
+		c.emitNotice("The lost threads have been recovered. Use refresh to see them.")
+	}
+}
+
 // buildRelocatedRevision merges the present reports of the present owners, if the shard table has changed since a partial
 // revision. It returns nil if it has not, or unless those reports form a complete cut.
 func (c *Coordinator) buildRelocatedRevision() *revision {

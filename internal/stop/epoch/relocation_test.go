@@ -7,6 +7,7 @@ import (
 
 	"allstop/internal/base/pb"
 	"allstop/internal/stop/epoch"
+	"allstop/internal/stop/snapshot"
 )
 
 func TestRefreshCompletesStopAfterARecovery(t *testing.T) {
@@ -25,7 +26,9 @@ func TestRefreshCompletesStopAfterARecovery(t *testing.T) {
 	repeated.FirstId = 7
 	report, recovered := f.newReport(0, repeated), f.newReport(1).Shards[0]
 	recovered.Generation, report.Shards = 2, append(report.Shards, recovered)
-	f.sendReport(0, report)
+	f.TakeEffects()
+	f.HandleReport(getNodeName(0), snapshot.PrepareReport(report), f.now)
+	require.Contains(t, f.TakeEffects().Events[0].GetNotice(), "have been recovered")
 	f.requireStop(1, 2, "sl")
 	f.RefreshStop()
 	shown := f.requireStop(1, 3, "ss")

@@ -153,6 +153,7 @@ func (c *Coordinator) HandleReport(node ids.Node, report *snapshot.Report, now t
 	}
 	c.publishIfReady(now)
 	c.admitSuccessor(m)
+	c.announceRecovery()
 	c.announceLateReport(m, now)
 	c.announceLateClient(m)
 }
