@@ -15,6 +15,7 @@ import (
 	"maps"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -85,6 +86,8 @@ type controller struct {
 	debugCopies debugCopies
 	artifacts   *artifact.Remote
 	ends        *endConfirmations
+	// peerSessions holds the last answers of the other controllers. It is nil unless one of them hears a node that this one does not.
+	peerSessions atomic.Pointer[map[string]*pb.NodeSessionList]
 	// coordinators is updated only under reconcileMu.
 	coordinators      *coordinatorSet
 	maintenanceNeeded wakeup.Signal

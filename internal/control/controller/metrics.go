@@ -62,7 +62,7 @@ func (c *controller) sampleGauges() {
 		nodeGauge.WithLabelValues(membership.FormatHealth(health)).Set(float64(count))
 	}
 
-	tolerance := membership.ComputeTolerance(c.ListPoolNodes(), c.listControllers().Controllers)
+	tolerance := membership.ComputeTolerance(c.registry.ListPoolNodes(), c.listControllers().Controllers)
 	toleranceGauge.WithLabelValues("nodes").Set(float64(tolerance.NodeCount))
 	toleranceGauge.WithLabelValues("controllers").Set(float64(tolerance.ControllerCount))
 	toleranceGauge.WithLabelValues("zone").Set(toNumber[tolerance.ZoneProblem == ""])

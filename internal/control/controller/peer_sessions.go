@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"allstop/internal/base/ids"
@@ -22,21 +23,41 @@ func (c *controller) monitorPeerSessions(ctx context.Context) {
 				isSilent[node.Record.Peer.Name] = true
 			}
 		}
+		var peerSessions *map[string]*pb.NodeSessionList
 		if len(isSilent) > 0 {
-			for _, sessions := range c.fetchPeerSessions(ctx) {
+			answers := c.fetchPeerSessions(ctx)
+			for _, sessions := range answers {
 				for _, name := range sessions.Nodes {
 					if isSilent[name] {
-						hasPeerSession[name] = true
+						hasPeerSession[name], peerSessions = true, &answers
 					}
 				}
 			}
 		}
+		c.peerSessions.Store(peerSessions)
 		c.registry.SetPeerSessions(hasPeerSession)
 	}
 }
 
-// ListPoolNodes implements coordinator.Pool.
-func (c *controller) ListPoolNodes() []*pb.NodeStatus { return c.registry.ListPoolNodes() }
+// HasBetterController implements coordinator.Pool. It predicts the decision of planHandovers.
+func (c *controller) HasBetterController(build ids.Build, nodes []*pb.NodeStatus) bool {
+	peerSessions := c.peerSessions.Load()
+	if peerSessions == nil {
+		return false
+	}
+	record, err := c.state.FindBuild(build)
+	return err == nil && len(listSuccessors(record, markSilentAsDead(nodes), func() map[string]*pb.NodeSessionList { return *peerSessions })) > 0
+}
+
+func markSilentAsDead(nodes []*pb.NodeStatus) []*pb.NodeStatus {
+	nodes = slices.Clone(nodes)
+	for index, node := range nodes {
+		if !isAlive(node) {
+			nodes[index] = &pb.NodeStatus{Record: node.Record, Health: pb.NodeHealth_NODE_HEALTH_DEAD}
+		}
+	}
+	return nodes
+}
 
 // artifactPool is the artifact.Pool of a controller, which has the health states that its nodes see.
 type artifactPool struct{ *controller }

@@ -24,7 +24,7 @@ type encodingPool struct {
 
 func (p *encodingPool) ListNodes() []*pb.NodeStatus { return p.nodes }
 
-func (p *encodingPool) ListPoolNodes() []*pb.NodeStatus { return p.nodes }
+func (p *encodingPool) HasBetterController(ids.Build, []*pb.NodeStatus) bool { return false }
 
 func (p *encodingPool) SendFrame(frame *pb.ControllerFrame, nodes ...ids.Node) {
 	p.buffer, _ = transport.AppendMessage(p.buffer[:0], frame)

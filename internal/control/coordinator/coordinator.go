@@ -37,8 +37,8 @@ var ErrDeposed = errors.New("the build's coordinator has changed")
 type Pool interface {
 	// ListNodes returns the registered nodes, sorted by name, with this controller's health states.
 	ListNodes() []*pb.NodeStatus
-	// ListPoolNodes is ListNodes, except that a node is alive if any controller hears it.
-	ListPoolNodes() []*pb.NodeStatus
+	// HasBetterController reports whether build will move to another controller, unless the silent ones of nodes return.
+	HasBetterController(build ids.Build, nodes []*pb.NodeStatus) bool
 	// SendFrame encodes frame once, before it returns, and never blocks. It skips the nodes without a session.
 	SendFrame(frame *pb.ControllerFrame, nodes ...ids.Node)
 	// PingNode exchanges an empty frame with node on its link of that lane. It never blocks.

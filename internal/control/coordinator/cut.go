@@ -56,7 +56,12 @@ func (c *Coordinator) waitForCutParts(ctx context.Context, timeout time.Duration
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	activation.Go(func() { c.activateReadyShards(ctx) })
-	c.waitForOwners(timeout, func(_ *pb.Shard, owner *member) bool { return owner.cut != nil })
+	nodes := newNodeIndex(c.pool.ListNodes())
+	var isStuck map[ids.Node]bool
+	c.loop.RunEvent(func() { isStuck = listStuckOwners(c.shards, nodes) })
+	c.waitForOwners(timeout, func(record *pb.Shard, owner *member) bool {
+		return owner.cut != nil || owner.partialCut != nil && isStuck[record.Current.Owner.Name]
+	})
 }
 
 func (c *Coordinator) describeCut(nodes nodeIndex) *pb.FailureCut {

@@ -46,9 +46,9 @@ func TestRestartedThreadKeepsABuildWithAnUncollectedFailureAlive(t *testing.T) {
 // emptyPool has no nodes and drops all frames.
 type emptyPool struct{ Pool }
 
-func (emptyPool) ListPoolNodes() []*pb.NodeStatus            { return nil }
-func (emptyPool) ListNodes() []*pb.NodeStatus                { return nil }
-func (emptyPool) SendFrame(*pb.ControllerFrame, ...ids.Node) {}
+func (emptyPool) HasBetterController(ids.Build, []*pb.NodeStatus) bool { return false }
+func (emptyPool) ListNodes() []*pb.NodeStatus                          { return nil }
+func (emptyPool) SendFrame(*pb.ControllerFrame, ...ids.Node)           {}
 
 // recordingPool keeps the frames that are sent.
 type recordingPool struct {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/net/membership"
 )
@@ -74,21 +75,46 @@ func TestBackupsLeaveTheOwnersZoneOnceAnotherHasNodes(t *testing.T) {
 	pool.requireRepair(t)
 }
 
-func TestIsolatedControllerMovesNoShardUntilItsTimeout(t *testing.T) {
+func TestShardsWaitOnlyForABetterController(t *testing.T) {
 	pool := newTestPool(100, 100)
+	pool.setZones(func(index int) int { return index / 20 })
 	pool.placeThreads(nil, 100)
-	for _, node := range pool.nodes[:minIsolationCount+1] {
+	for _, node := range pool.nodes[:20] {
 		node.Health = healthDead
 	}
-	repairShards := func() *plan {
+	repairShards := func(hasBetterController bool) *plan {
 		plan := pool.planner.newPlan(pool.shards, pool.nodes)
-		plan.poolNodes = newTestPool(100, 100).nodes
+		plan.hasBetterController = hasBetterController
 		plan.repairShards(pool.ready, false, pool.now)
 		return plan
 	}
-	plan := repairShards()
+	require.NotEmpty(t, repairShards(false).changed)
+	plan := repairShards(true)
 	require.Empty(t, plan.changed)
-	require.Contains(t, plan.waitingReason, "cannot reach 9 live nodes")
+	require.Contains(t, plan.waitingReason, "waiting for another controller")
 	pool.now = pool.now.Add(isolationTimeout)
-	require.NotEmpty(t, repairShards().changed)
+	require.NotEmpty(t, repairShards(true).changed)
+}
+
+// The new owner waits for the dead backups, and reports no error for a minute.
+func TestBuildFailsInTimeIfBackupsDieDuringARecovery(t *testing.T) {
+	pool := newTestPool(8, 8)
+	pool.placeThreads(nil, 1)
+	active := pool.shards[0].Active
+	newNodeIndex(pool.nodes).findStatus(active.Owner).Health = healthDead
+	successor := pool.repairShards(false).shards[0].Current.Owner
+	for _, backup := range active.Backups {
+		if !backup.EqualVT(successor) {
+			newNodeIndex(pool.nodes).findStatus(backup).Health = healthDead
+		}
+	}
+	require.Empty(t, pool.repairShards(false).fatalError)
+	require.Equal(t, map[ids.Node]bool{successor.Name: true}, listStuckOwners(pool.shards, newNodeIndex(pool.nodes)))
+	pool.now = pool.now.Add(unrecoverableTimeout)
+	plan := pool.repairShards(false)
+	require.Contains(t, plan.fatalError, "cannot be proved complete")
+	listThreads := func(ids.Shard) []*pb.ThreadInfo {
+		return []*pb.ThreadInfo{{Id: 1, Name: "main"}, {Id: 7, Name: "link"}}
+	}
+	require.Equal(t, fmt.Sprintf("\nlost with %s: 2 live threads: 1 (main), 7 (link)", active.Owner.Name), describeLoss(plan.unreadableShards, listThreads))
 }

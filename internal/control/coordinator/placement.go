@@ -82,7 +82,7 @@ func (p *placer) runRound(ctx context.Context) error {
 		c.refreshTopology(nodes)
 		plan, isInEpoch = p.planner.newPlan(c.shards, nodes), c.debug.IsInEpoch()
 		requests, readyGenerations, plan.recoveryErrors = c.leaseRequests, maps.Clone(c.readyGenerations), maps.Clone(c.recoveryErrors)
-		c.leaseRequests, c.nodes, plan.poolNodes = nil, plan.nodes, c.pool.ListPoolNodes()
+		c.leaseRequests, c.nodes = nil, plan.nodes
 		plan.isStopping = isInEpoch && !c.debug.IsStopped()
 		plan.resetDiskEvictions(c.threads.ListShardThreads)
 		plan.findEmptyShards(c.threads.ListShardThreads)
@@ -95,6 +95,7 @@ func (p *placer) runRound(ctx context.Context) error {
 		}
 	})
 
+	plan.hasBetterController = c.pool.HasBetterController(c.record.Id, plan.nodes.all)
 	requests = slices.DeleteFunc(requests, plan.acceptRequirement)
 	if reason := p.workspace.getWaitingReason(plan.nodes.all); reason != "" {
 		if len(plan.shards) == 0 {
@@ -108,6 +109,7 @@ func (p *placer) runRound(ctx context.Context) error {
 		plan.restartLostThreads(false, isInEpoch)
 	}
 	if plan.fatalError != "" {
+		c.loop.RunEvent(func() { plan.fatalError += describeLoss(plan.unreadableShards, c.threads.ListShardThreads) })
 		slog.Error("a shard is unrecoverable", "build", c.record.Id, "error", plan.fatalError)
 		c.failBuild(plan.fatalError)
 		return nil

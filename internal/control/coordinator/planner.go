@@ -2,16 +2,12 @@ package coordinator
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 )
-
-// unrecoverableTimeout is how long a build waits for a node or a backup to return when a shard has lost both.
-const unrecoverableTimeout = 30 * time.Second
 
 // planner decides where shards go. It has no I/O; one goroutine owns it.
 type planner struct {
@@ -49,8 +45,10 @@ type plan struct {
 	isStopping bool
 	// recoveryErrors holds, by shard, the last failure of an owner to recover it.
 	recoveryErrors map[ids.Shard]recoveryError
-	// poolNodes is the pool as all controllers together hear it.
-	poolNodes []*pb.NodeStatus
+	// hasBetterController is the result of Pool.HasBetterController.
+	hasBetterController bool
+	// unreadableShards lists the shards that have neither their state nor a read quorum of their log.
+	unreadableShards []*pb.Shard
 	// waitingReason explains why some shard cannot run, and fatalError why it never will.
 	waitingReason, fatalError string
 }
@@ -129,7 +127,7 @@ func (p *plan) reassignShard(record *pb.Shard, owner *pb.NodeStatus) bool {
 // repairShards activates the generations that are ready, moves shards off dead, draining and impaired nodes,
 // and replaces failed backups. Only a drain moves a shard of a stopped build, since a move ends its frozen commands.
 func (p *plan) repairShards(readyGenerations map[ids.Shard]uint32, isStopped bool, now time.Time) {
-	if p.waitsForHandover(now) {
+	if p.waitsForController(now) {
 		return
 	}
 	for _, record := range p.shards[findMainShard(p.shards):] {
@@ -137,7 +135,6 @@ func (p *plan) repairShards(readyGenerations map[ids.Shard]uint32, isStopped boo
 		if p.handleUnreadableLog(record, readyGenerations[ids.Shard(record.Id)], now) {
 			continue
 		}
-		delete(p.unrecoverableTimes, ids.Shard(record.Id))
 		if p.nodes.isDead(current.GetOwner()) {
 			p.reassignShard(record, p.chooseReplacement(record))
 			continue
@@ -168,55 +165,5 @@ func (p *plan) activateIfReady(record *pb.Shard, readyGeneration uint32) {
 	current := record.Current
 	if current.GetGeneration() != record.Active.GetGeneration() && readyGeneration == current.Generation && hasReadQuorum(current.Backups, p.nodes.isDead) {
 		p.setLogs(record, current, current, record.Handover)
-	}
-}
-
-// handleUnreadableLog returns true if the shard needs its active log, and cannot get it because no
-// read quorum is left: the failed backups may hold the only copies of a released effect. The active
-// generation's owner needs no log, since it keeps the state, so the shard goes back to it.
-func (p *plan) handleUnreadableLog(record *pb.Shard, readyGeneration uint32, now time.Time) bool {
-	current, active := record.Current, record.Active
-	if active == nil {
-		return false
-	}
-	failure := p.recoveryErrors[ids.Shard(record.Id)]
-	isOwnerDead, hasMoved := p.nodes.isDead(current.Owner), !current.Owner.EqualVT(active.Owner)
-	hasFailed := failure.generation == current.Generation && !isOwnerDead
-	needsLog := isOwnerDead || hasMoved && readyGeneration != current.Generation
-	previousOwner := p.nodes.findStatus(active.Owner)
-	switch {
-	case !hasFailed && (hasReadQuorum(active.Backups, p.nodes.isDead) || !needsLog):
-		return false
-	case hasMoved && !p.nodes.isSilent(active.Owner):
-		delete(p.unrecoverableTimes, ids.Shard(record.Id))
-		p.reassignShard(record, previousOwner)
-	case hasFailed:
-		p.waitForReturn(ids.Shard(record.Id), string(active.Owner.Name), hasMoved && previousOwner != nil, failure.text, now)
-	case isOwnerDead:
-		var deadNames []ids.Node
-		for _, backup := range active.Backups {
-			if p.nodes.isDead(backup) {
-				deadNames = append(deadNames, backup.Name)
-			}
-		}
-		reason := fmt.Sprintf("cannot recover the threads of %s: %d of its %d backups (%s) failed too, so their event log cannot be proved complete",
-			active.Owner.Name, len(deadNames), len(active.Backups), ids.JoinNodes(deadNames))
-		canReturn := previousOwner != nil || hasReadQuorum(active.Backups, func(backup *pb.Peer) bool { return p.nodes.findStatus(backup) == nil })
-		p.waitForReturn(ids.Shard(record.Id), fmt.Sprintf("%s or its backups (%s)", active.Owner.Name, ids.JoinNodes(deadNames)), canReturn, reason, now)
-	default:
-		// The new owner may have sealed the log before the backup failed.
-		return false
-	}
-	return true
-}
-
-// waitForReturn fails the build with reason once nodeNames cannot return or have not within unrecoverableTimeout.
-func (p *plan) waitForReturn(shardID ids.Shard, nodeNames string, canReturn bool, reason string, now time.Time) {
-	if p.unrecoverableTimes[shardID].IsZero() {
-		p.unrecoverableTimes[shardID] = now
-	}
-	p.waitingReason = "waiting for " + nodeNames + " to return"
-	if !canReturn || now.Sub(p.unrecoverableTimes[shardID]) >= unrecoverableTimeout {
-		p.fatalError = reason
 	}
 }
