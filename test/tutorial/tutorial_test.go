@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -26,17 +27,9 @@ const (
 	documentedClusterDirectory = "/tmp/allstop-tutorial"
 	// pollingCommand is repeated until it matches, as a reader waits for the build to block.
 	pollingCommand = "allstop ps"
-	// documentedThreadID stands for the id that deadlockedThread finds in an earlier output.
-	documentedThreadID = "219"
-	deadlockCommand    = "allstop run examples/deadlock/build.star --detach"
 )
 
-var (
-	consoleBlock     = regexp.MustCompile("(?s)```console\n(.*?)```")
-	deadlockedThread = regexp.MustCompile(`(\d+) \(case-217\)`)
-	endedCases       = regexp.MustCompile(`"ended_thread_count": ?299\b`)
-	listingStep      = step{command: "allstop ps --json"}
-)
+var consoleBlock = regexp.MustCompile("(?s)```console\n(.*?)```")
 
 // normalizations remove what differs between two runs.
 var normalizations = []struct {
@@ -46,11 +39,7 @@ var normalizations = []struct {
 	{regexp.MustCompile(`[ \t]+`), " "},
 	{regexp.MustCompile(`node-\d+`), "NODE"},
 	{regexp.MustCompile(`\b(\d+m)?\d+(\.\d+)?s\b`), "DURATION"},
-	{regexp.MustCompile(`\d+ \((windows/|module_|case-)`), "ID ($1"},
-	{regexp.MustCompile(`\d+ \d+ DURATION DURATION [\d.]+ MiB`), "PROCESS"},
-	{regexp.MustCompile(`thread \d+ of process \d+`), "thread TID of process PID"},
-	// The number of frames in the C library differs between hosts.
-	{regexp.MustCompile(`#\d+ (\w+ at ledger_test|<thread|run_command|run_case)`), "#N $1"},
+	{regexp.MustCompile(`\d+ \((windows/|module_|parser_test)`), "ID ($1"},
 	{regexp.MustCompile(`Paused by \S+`), "Paused by USER"},
 	{regexp.MustCompile(`build.star \S+ running`), "build.star USER running"},
 }
@@ -101,6 +90,10 @@ func (s step) runCommand(t *testing.T, directory string) string {
 }
 
 func TestTutorial(t *testing.T) {
+	harness.SkipWithoutPrograms(t, "cmake", "ninja", "c++", "gdb")
+	if runtime.GOARCH != "amd64" {
+		t.Skip("native breakpoints need amd64")
+	}
 	document, err := os.ReadFile(harness.GetRepositoryPath("docs", "tutorial.md"))
 	require.NoError(t, err)
 	checkout, binaryDirectory, clusterDirectory := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "cluster")
@@ -111,32 +104,16 @@ func TestTutorial(t *testing.T) {
 
 	steps := parseSteps(strings.ReplaceAll(string(document), documentedClusterDirectory, clusterDirectory))
 	require.NotEmpty(t, steps)
-	threadID := documentedThreadID
 	for _, step := range steps {
-		replace := strings.NewReplacer(" "+documentedThreadID, " "+threadID).Replace
-		step.command, step.input, step.expectedOutput = replace(step.command), replace(step.input), replace(step.expectedOutput)
 		if assignment, found := strings.CutPrefix(step.command, "export "); found {
 			name, value, _ := strings.Cut(assignment, "=")
 			t.Setenv(name, value)
-			continue
-		}
-		if _, err := exec.LookPath("gdb"); err != nil && strings.HasPrefix(step.command, "allstop gdb") {
-			t.Log("skipping a step:", err)
 			continue
 		}
 		if step.command == pollingCommand {
 			harness.WaitUntil(t, "the output is\n"+step.expectedOutput, func() bool { return step.matchesOutput(step.runCommand(t, checkout)) })
 		}
 		output := step.runCommand(t, checkout)
-		if match := deadlockedThread.FindStringSubmatch(output); match != nil {
-			threadID = match[1]
-		}
 		require.True(t, step.matchesOutput(output), "$ %s\nexpected:\n%s\nactual:\n%s", step.command, step.expectedOutput, output)
-		if step.command == deadlockCommand {
-			// The build also has two threads for a moment while main spawns the cases.
-			harness.WaitUntil(t, "all other cases have ended", func() bool {
-				return endedCases.MatchString(listingStep.runCommand(t, checkout))
-			})
-		}
 	}
 }

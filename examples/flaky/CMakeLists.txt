@@ -1,0 +1,6 @@
+cmake_minimum_required(VERSION 3.22)
+project(flaky CXX)
+enable_testing()
+add_executable(parser_test parser.cc parser_test.cc)
+target_compile_options(parser_test PRIVATE -g)
+add_test(NAME parser_test COMMAND parser_test)
