@@ -74,6 +74,8 @@ func (t *simulatedTree) startProcess(<-chan struct{}, wakeup.Signal) error {
 	return nil
 }
 
+func (*simulatedTree) hasSavedCrashes() bool { return false }
+
 func (t *simulatedTree) waitForThaw() (isAlive bool) {
 	for t.isFrozen && !t.isKilled {
 		<-t.changed
