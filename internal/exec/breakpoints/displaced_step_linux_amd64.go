@@ -57,6 +57,7 @@ func (f *Follower) beginStep(t *thread) tracing.Resumption {
 func (f *Follower) RestoreRegisters(tid int) {
 	if t := f.threads[tid]; t != nil {
 		t.suspendTransfer()
+		t.leaveSlot()
 	}
 	step := f.step
 	var registers unix.PtraceRegs

@@ -23,7 +23,7 @@ const (
 // Invariants:
 //   - All threads of a process are traced for as long as its memory has a trap.
 //   - A thread leaves a stop only once the traps of its process are those of the table.
-//   - Outside a displaced step, a stopped thread has the registers and the signal mask that it would have without breakpoints.
+//   - A stopped thread has the registers and the signal mask that it would have without breakpoints.
 type Follower struct {
 	config Config
 	// ctx ends with the tracer.
@@ -62,6 +62,9 @@ type thread struct {
 	trapSignal                              threadSignalState
 	// passedTrap is the address of the thread if it has dealt with the trap there, and must now execute the original instruction. Otherwise it is 0.
 	passedTrap uint64
+	slotPass   slotPass
+	// hasDeferredSignal is set if a signal has arrived before that instruction. A displaced step then blocks it, and the kernel queues it again.
+	hasDeferredSignal bool
 	// expectsStepTrap is set while the SIGTRAP that ends a displaced step has been raised, and not yet handled.
 	expectsStepTrap bool
 	// isAtHit is set while the HitHandler runs.
@@ -192,6 +195,8 @@ func (f *Follower) HandleStop(stop tracing.Stop) (isConsumed bool) {
 		f.handleSystemCall(t)
 	case signal == unix.SIGTRAP && f.handleTrapSignal(t):
 		return true
+	case t.passedTrap != 0 && faultSignals&(1<<(signal-1)) == 0:
+		t.hasDeferredSignal = true
 	case signal != unix.SIGSTOP:
 		// A displaced step admits only the signal of a fault. If its handler returns, the thread reaches the trap anew.
 		t.passedTrap = 0
@@ -277,7 +282,7 @@ func (f *Follower) chooseResumption(t *thread, stop tracing.Stop, isDetaching bo
 		return tracing.ResumeUnfollowed
 	case p.isReleased, stop.IsGroupStop():
 		return tracing.ResumeTraced
-	case p.traps[t.passedTrap].isInserted:
+	case p.traps[t.passedTrap].isInserted && (f.takesSingleStep(t) || !t.enterSlot()):
 		return f.beginStep(t)
 	}
 	if t.passedTrap = 0; f.takesSingleStep(t) {

@@ -59,7 +59,7 @@ func (f *Follower) handleArrival(t *thread, registers *unix.PtraceRegs, isAfterS
 		return
 	}
 	var hit *pb.Hit
-	if t.passedTrap = registers.Rip; t.process.traps[registers.Rip].isInserted {
+	if t.passedTrap, t.hasDeferredSignal = registers.Rip, false; t.process.traps[registers.Rip].isInserted {
 		site := t.process.traps[registers.Rip].site
 		f.handleHook(t, site.hook, registers)
 		hit = f.findHit(t, site, registers)

@@ -20,6 +20,8 @@ type instruction struct {
 	code []byte
 	// isBranch is set if the next instruction need not be the following one. isAbsolute is set if its address does not depend on that of code.
 	isBranch, isAbsolute, isCall bool
+	// usesStackPointer may be unset for an instruction without baseRegister.
+	usesStackPointer bool
 	// baseRegister, unless 0, replaces rip in an operand of code. It must hold the address after the original instruction.
 	baseRegister byte
 }
@@ -41,6 +43,9 @@ func decodeInstruction(code []byte) (instruction, error) {
 	_, isRelative := decoded.Args[0].(x86asm.Rel)
 	result := instruction{code: bytes.Clone(code[:decoded.Len]), isCall: decoded.Op == x86asm.CALL}
 	result.isBranch = isRelative || result.isCall || decoded.Op == x86asm.JMP || decoded.Op == x86asm.RET
+	result.usesStackPointer = decoded.Op == x86asm.PUSH || decoded.Op == x86asm.POP || slices.ContainsFunc(decoded.Args[:], func(operand x86asm.Arg) bool {
+		return operand == x86asm.RSP || operand == x86asm.ESP || operand == x86asm.SP || operand == x86asm.SPB
+	})
 	if result.isAbsolute = result.isBranch && !isRelative; !isRelative {
 		result.replaceRelativeOperand(decoded.PCRelOff - 1)
 	}

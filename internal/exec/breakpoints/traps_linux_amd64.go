@@ -35,7 +35,9 @@ type process struct {
 	// traps is indexed by address. It also has the removed ones, which a thread may have executed without having reported that yet.
 	traps map[uint64]trap
 	// stepAddress is where displaced instructions run: in the last bytes of the vDSO's mapping, which are padding.
-	stepAddress    uint64
+	stepAddress, vdsoAddress uint64
+	// slots has the results of findSlot for the present traps.
+	slots          map[uint64]uint64
 	hasLeakChecker bool
 	trapSignal     processSignalState
 	// hasBreakpoint is set if any trap is that of a breakpoint.
@@ -86,7 +88,7 @@ func (f *Follower) loadModules(p *process, tid int, mappings []backtrace.Mapping
 	p.modules, p.awaitedModule, p.hasLeakChecker = map[mappedFile]*module{}, nil, false
 	for _, mapping := range mappings {
 		if mapping.Path == "[vdso]" {
-			p.stepAddress = mapping.End - stepBufferSize
+			p.stepAddress, p.vdsoAddress = mapping.End-stepBufferSize, mapping.Start
 		}
 		// A program may make its code writable instead of executable for a while.
 		key := mappedFile{mapping.FileID, mapping.Path}
@@ -110,7 +112,7 @@ func (p *process) writeTraps(mappings []backtrace.Mapping, isActive bool) (err e
 	if isActive && p.stepAddress == 0 && len(mappings) > 0 {
 		isActive, err = false, errors.New("it has no vDSO")
 	}
-	p.traps, p.hasBreakpoint = map[uint64]trap{}, false
+	p.traps, p.slots, p.hasBreakpoint = map[uint64]trap{}, map[uint64]uint64{}, false
 	for _, mapping := range mappings {
 		m := p.modules[mappedFile{mapping.FileID, mapping.Path}]
 		if m == nil || mapping.IsShared {
