@@ -245,9 +245,7 @@ func TestKilledDebuggerLeavesNoTrapInAStep(t *testing.T) {
 	require.NoError(t, e.CallAdapter(ctx, "next", dapclient.Object{"threadId": stop.ThreadId}, nil))
 	require.NoError(t, e.GetProcess().Kill())
 	pid := e2e.WaitForProcess(t, "./parser", "3", directory+"/flag")
-	harness.WaitUntil(t, "the process is no longer traced", func() bool {
-		return strings.Contains(e2e.ReadFile(fmt.Sprintf("/proc/%d/status", pid)), "TracerPid:\t0\n")
-	})
+	harness.WaitUntil(t, "the process has no trap", func() bool { return hasOriginalCode(t, fmt.Sprint(pid)) })
 	runScript(t, directory, "touch flag1 flag2")
 	require.Equal(t, "succeeded", cluster.WaitForBuild(build).State)
 	require.Equal(t, "0\n1\n2\n", e2e.ReadFile(directory+"/first"))
