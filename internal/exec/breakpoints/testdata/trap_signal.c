@@ -35,9 +35,12 @@ void print_state(const char *label) {
 void count_trap(int number) { visit(), trap_count++; }
 void print_in_handler(int number) { print_state("handler"); }
 
+// repeated_until is null, or the file that ends the workers.
+const char *repeated_until;
+
 void *run_worker(void *blocks) {
   if (blocks) sigprocmask(SIG_BLOCK, &trap_set, 0);
-  for (int index = 0; index < 40; index++) {
+  for (int index = 0; index < 40 || repeated_until && access(repeated_until, F_OK); index++) {
     visit();
     if (is_blocked() != !!blocks) abort();
     struct sigaction action;
@@ -56,7 +59,8 @@ int main(int count, char **arguments) {
   sigaction(SIGTRAP, 0, &initial_action);
   print_state(initial_action.sa_handler == SIG_IGN ? "ignored" : "start");
   if (!strcmp(arguments[1], "executed")) return 0;
-  if (count > 2) {
+  if (count > 3) repeated_until = arguments[2];
+  if (count == 3) {
     // The breakpoint is set during this wait.
     sigprocmask(SIG_BLOCK, &trap_set, 0);
     while (access(arguments[2], F_OK)) visit(), usleep(1000);
