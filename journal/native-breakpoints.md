@@ -43,14 +43,26 @@ On one core a false condition took 167 to 173 µs, and 66 µs in one later run. 
 Before the agent cached the locator's answers for system libraries, a command took 15 to 18 ms against 4.5, at a load average of 115.
 Polling for 100 µs after a trap gave 179 to 197 µs against 202 to 296, and nothing on one core. It was dropped.
 
+## One stop for a false condition
+
+The second stop only ended the displaced step. Now each site has a permanent slot in the vDSO's padding, 848 bytes or 20 slots here, with the instruction and a jump back.
+A thread that stops within its slot gets its registers repaired then. Branches, and sites without a free slot, keep the displaced step.
+A signal that arrives before the instruction must wait for it, or its handler returns to the trap: without that rule, a test counted 162 hits for 101 passes.
+
+| A false condition, alternating, at a load average of 200 | Three runs |
+|---|---|
+| Before, on 8 shared cores | 1,442, 344, 283 µs; earlier, at a load of 110, 258 and 282 |
+| After | 137, 150, 93 µs; earlier 145 and 136 |
+| GDB 13 | 735, 803, 350 µs |
+| After, with both processes on one core | 48, 53, 49 µs |
+| GDB 13 on one core | 223, 233, 227 µs |
+
+What remains is one stop, with two wakeups across virtual CPUs. Less needs the condition compiled into the process.
+A breakpoint adds 5.4 to 6.0 ms to a small C++ command on one core. Slots for the loader's hook saved two of its stops, but no time that the noise let show, and were dropped.
+
 [forced-sigtrap](forced-sigtrap.md) and [native-steps](native-steps.md) continue this entry, and close native-1, native-3 and native-4.
 
 ## Open
 
 - A program cannot gain privileges while a tracer without them follows it.
 - Two sources that are staged under one name share their breakpoints.
-
-## Plan
-
-- **One stop for a false condition:** a slot for each site that ends in a jump back, with the registers repaired at the thread's next stop.
-- **Stops at crashes:** `Follower.HandleStop` sees each signal first. A fatal one becomes a hit with the reason failure, through the same handler.

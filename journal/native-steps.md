@@ -26,6 +26,9 @@ and the freeze waits for the handlers of earlier hits. `bench storms --native` w
 100 hits in the first stop without that, and 165 to 200 with it. With 16 processes on 4 nodes, 10 of 10 storms gave one stop, at p50 6 ms, and a step took 12 ms. No idle machine was measured.
 The first version of the benchmark never saw a whole storm: two groups of processes fell into alternate intervals for good.
 
+The fault suite's first run with `--native-hits` crashed a shell. A thread that stayed traced after its breakpoint was removed still counted as being at that trap, and jumped
+there when the breakpoint returned. `TestBreakpointIsRemovedAtItsHitAndSetAgain` covers that.
+
 ## Logpoints
 
 On a node, a message is a log line of the thread's shard. The client has no shard, and the memory of its processes must stay there. A stream on its local socket would lose the
