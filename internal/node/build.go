@@ -218,7 +218,9 @@ func (b *build) applyAssignment(assignment *pb.Assignment) {
 		}
 	}
 	for _, record := range assignment.Shards {
-		b.shards.applyRecord(record)
+		if b.shards.applyRecord(record); record.IsRetired {
+			b.link.discardStateLoss()
+		}
 	}
 	// Most nodes have one shard of a build.
 	b.commands.SetNodeCount(len(b.shards.table))

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/net/membership"
@@ -32,7 +34,8 @@ type coordinatorLink struct {
 	// hasCrashedThreads accompanies all events.
 	hasCrashedThreads bool
 
-	fatalError    string
+	// fatalEvents is nil until failBuild.
+	fatalEvents   *pb.BuildEvents
 	lastRequestID uint64
 	requests      map[uint64]pendingRequest
 }
@@ -64,8 +67,8 @@ func (l *coordinatorLink) beginResync() {
 	for _, id := range slices.Sorted(maps.Keys(l.requests)) {
 		l.sendFrame(l.requests[id].frame)
 	}
-	if l.fatalError != "" {
-		l.sendEvents(&pb.BuildEvents{FatalError: l.fatalError})
+	if l.fatalEvents != nil {
+		l.sendEvents(proto.CloneOf(l.fatalEvents))
 	}
 }
 
@@ -116,6 +119,6 @@ func (l *coordinatorLink) dispatchResponse(id uint64, response *pb.ControllerFra
 // failBuild asks the coordinator to fail the whole build.
 func (l *coordinatorLink) failBuild(err error) {
 	slog.Error("build cannot continue", "build", l.build, "error", err)
-	l.fatalError = fmt.Sprintf("on %s: %v", l.nodeName, err)
-	l.sendEvents(&pb.BuildEvents{FatalError: l.fatalError})
+	l.fatalEvents = &pb.BuildEvents{FatalError: fmt.Sprintf("on %s: %v", l.nodeName, err), IsStateLost: isStateLoss(err)}
+	l.sendEvents(proto.CloneOf(l.fatalEvents))
 }

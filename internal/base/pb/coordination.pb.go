@@ -1381,6 +1381,8 @@ type BuildEvents struct {
 	Shards   []*ShardEvents `protobuf:"bytes,2,rep,name=shards" json:"shards,omitempty"`
 	// If set, the build fails with this error, unless shards names a generation that has been replaced.
 	FatalError string `protobuf:"bytes,3,opt,name=fatal_error,json=fatalError" json:"fatal_error,omitempty"`
+	// The cause of fatal_error is the loss of nodes, so a build with a client agent restarts its threads instead.
+	IsStateLost bool `protobuf:"varint,60,opt,name=is_state_lost,json=isStateLost" json:"is_state_lost,omitempty"`
 	// Set once the node has NodeDump.crashed_threads, for which even a build that succeeds takes a cut.
 	HasCrashedThreads bool `protobuf:"varint,41,opt,name=has_crashed_threads,json=hasCrashedThreads" json:"has_crashed_threads,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1436,6 +1438,13 @@ func (x *BuildEvents) GetFatalError() string {
 		return x.FatalError
 	}
 	return ""
+}
+
+func (x *BuildEvents) GetIsStateLost() bool {
+	if x != nil {
+		return x.IsStateLost
+	}
+	return false
 }
 
 func (x *BuildEvents) GetHasCrashedThreads() bool {
@@ -1957,12 +1966,13 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x12LogAcknowledgement\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12(\n" +
 	"\x10saved_line_count\x18\x02 \x01(\x04R\x0esavedLineCount\x12(\n" +
-	"\x10saved_span_count\x18\x03 \x01(\x04R\x0esavedSpanCount\"\xb1\x01\n" +
+	"\x10saved_span_count\x18\x03 \x01(\x04R\x0esavedSpanCount\"\xd5\x01\n" +
 	"\vBuildEvents\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12/\n" +
 	"\x06shards\x18\x02 \x03(\v2\x17.allstop.v1.ShardEventsR\x06shards\x12\x1f\n" +
 	"\vfatal_error\x18\x03 \x01(\tR\n" +
-	"fatalError\x12.\n" +
+	"fatalError\x12\"\n" +
+	"\ris_state_lost\x18< \x01(\bR\visStateLost\x12.\n" +
 	"\x13has_crashed_threads\x18) \x01(\bR\x11hasCrashedThreadsJ\x04\b\x04\x10\x05\"\x91\b\n" +
 	"\vShardEvents\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +

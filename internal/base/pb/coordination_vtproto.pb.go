@@ -1386,6 +1386,18 @@ func (m *BuildEvents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsStateLost {
+		i--
+		if m.IsStateLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.HasCrashedThreads {
 		i--
 		if m.HasCrashedThreads {
@@ -2519,6 +2531,9 @@ func (m *BuildEvents) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasCrashedThreads {
+		n += 3
+	}
+	if m.IsStateLost {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -5842,6 +5857,26 @@ func (m *BuildEvents) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasCrashedThreads = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStateLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStateLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -30,6 +30,8 @@ type clientLink struct {
 	term  ids.Term
 	// silentTickCount counts the ticks of monitorClient since the last message on the control stream.
 	silentTickCount atomic.Int64
+	// hasLostState is set from a node's report that a thread lacks its stored history, until the restart of the threads.
+	hasLostState atomic.Bool
 
 	// mutex guards the following fields.
 	mutex         sync.Mutex

@@ -167,7 +167,7 @@ func (c *Coordinator) applyEvents(node ids.Node, m *member, events *pb.BuildEven
 		return
 	}
 	m.eventSequence = events.Sequence
-	if events.FatalError != "" {
+	if events.FatalError != "" && !c.recordLostState(events) {
 		c.decideEnd(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: events.FatalError})
 	}
 	if events.HasCrashedThreads && c.pendingEnd == nil {

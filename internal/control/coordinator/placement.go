@@ -106,7 +106,7 @@ func (p *placer) runRound(ctx context.Context) error {
 		plan.repairShards(readyGenerations, isInEpoch, time.Now())
 	}
 	if c.client != nil {
-		plan.restartLostThreads(false, isInEpoch)
+		plan.restartLostThreads(c.client.hasLostState.Load(), isInEpoch)
 	}
 	if plan.fatalError != "" {
 		c.loop.RunEvent(func() { plan.fatalError += describeLoss(plan.unreadableShards, c.threads.ListShardThreads) })

@@ -27,6 +27,16 @@ func findMainShard(shards []*pb.Shard) ids.Shard {
 	return ids.Shard(len(shards))
 }
 
+// recordLostState reports whether a restart of the threads answers the fatal error of events.
+func (c *Coordinator) recordLostState(events *pb.BuildEvents) bool {
+	if c.client == nil || !events.IsStateLost {
+		return false
+	}
+	c.client.hasLostState.Store(true)
+	c.placementSignal.NotifyReceiver()
+	return true
+}
+
 // restartLostThreads replaces the wait for an unrecoverable shard, and the failure after it. The build must have a client agent.
 func (p *plan) restartLostThreads(hasLostState, isInEpoch bool) {
 	if !hasLostState && len(p.unrecoverableTimes) == 0 {
@@ -59,6 +69,7 @@ func (c *Coordinator) discardRetiredThreads(shards []*pb.Shard) {
 		return
 	}
 	slog.Warn("threads are lost, so main starts again", "build", c.record.Id, "shard", main)
+	c.client.hasLostState.Store(false)
 	c.threads.DiscardLiveThreads()
 	c.threads.PlaceThread(shard.NewMainInfo(main), main)
 	c.backupListings, c.termination.failures, c.termination.mainResult = snapshot.BackupListings{}, newFailureList(), nil
