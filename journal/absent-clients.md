@@ -71,3 +71,11 @@ A sleep is SIGSTOP for the clients and their watchdogs, a cut network, and a new
 |---|---|
 | 60 s | 19.7 s. The clients still had their stale connections, which gRPC's keepalive gives up after 15 s. |
 | 21 min 0 s | 2.8 s |
+
+Both faults were also repeated for 60 s on 60 nodes that shared eight cores, at a load average of about 240, once each. The sleep was SIGSTOP alone.
+
+| Build | Two of three controllers down | The client sleeps |
+|---|---|---|
+| A ring of 60 threads that syncs artifacts: detached or under `run`, running or paused | 4 of 4 right | 4 of 4 right |
+| A stopped Ninja build of 60 edges | Equal to Ninja | Equal to Ninja |
+| A running one | Equal to Ninja; finished alone | Equal to Ninja |

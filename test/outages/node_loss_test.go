@@ -63,7 +63,7 @@ func TestLocalCommandRunsOnceThroughRepeatedLossesOfAllNodes(t *testing.T) {
 				replaceNodes(pool, pool.ListRunningNodes())
 				client.waitForOutput(lossNotice)
 				// The table of targets was on the lost nodes too.
-				harness.WaitUntil(t, "a debugger can attach", func() bool { return pool.Client.RunAllstop("pause", build).ExitCode == 0 })
+				pool.Client.RunAllstop("pause", build).RequireSuccess(t)
 				requireLocalThread(t, pool.Client, build)
 			}
 			pool.GetCoordinator(build).KillProcess()

@@ -1216,6 +1216,8 @@ type BuildOptions struct {
 	ClientKeyDigest []byte `protobuf:"bytes,20,opt,name=client_key_digest,json=clientKeyDigest" json:"client_key_digest,omitempty"`
 	// If set, the build is cancelled once its client, which watches it with WatchBuildRequest.is_client, has exited or stays silent.
 	EndsWithClient bool `protobuf:"varint,60,opt,name=ends_with_client,json=endsWithClient" json:"ends_with_client,omitempty"`
+	// If set, the client agent knows all that the threads are to do, so they start again from main if some cannot be recovered.
+	RestartsLostThreads bool `protobuf:"varint,61,opt,name=restarts_lost_threads,json=restartsLostThreads" json:"restarts_lost_threads,omitempty"`
 	// The first value of BuildRecord.shared_with.
 	SharedWith    []string `protobuf:"bytes,70,rep,name=shared_with,json=sharedWith" json:"shared_with,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1297,6 +1299,13 @@ func (x *BuildOptions) GetClientKeyDigest() []byte {
 func (x *BuildOptions) GetEndsWithClient() bool {
 	if x != nil {
 		return x.EndsWithClient
+	}
+	return false
+}
+
+func (x *BuildOptions) GetRestartsLostThreads() bool {
+	if x != nil {
+		return x.RestartsLostThreads
 	}
 	return false
 }
@@ -1933,7 +1942,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"decidedEnd\x1aB\n" +
 	"\x14SavedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xba\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xee\x02\n" +
 	"\fBuildOptions\x12#\n" +
 	"\rdebug_session\x18\x01 \x01(\tR\fdebugSession\x12\x1b\n" +
 	"\tmax_nodes\x18\x02 \x01(\rR\bmaxNodes\x127\n" +
@@ -1942,7 +1951,8 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\n" +
 	"keep_going\x18\x05 \x01(\bR\tkeepGoing\x12*\n" +
 	"\x11client_key_digest\x18\x14 \x01(\fR\x0fclientKeyDigest\x12(\n" +
-	"\x10ends_with_client\x18< \x01(\bR\x0eendsWithClient\x12\x1f\n" +
+	"\x10ends_with_client\x18< \x01(\bR\x0eendsWithClient\x122\n" +
+	"\x15restarts_lost_threads\x18= \x01(\bR\x13restartsLostThreads\x12\x1f\n" +
 	"\vshared_with\x18F \x03(\tR\n" +
 	"sharedWith\"\xcf\x03\n" +
 	"\bBuildEnd\x12,\n" +

@@ -41,9 +41,10 @@ type dispatcher struct {
 	failure string
 
 	// thread_loss.go has the use of the following fields.
-	mainShard      ids.Shard
-	failures       []string
-	hasLostThreads wakeup.Signal
+	mainShard ids.Shard
+	failures  []string
+	// handleLoss precedes the first batch of each new main. It is constant.
+	handleLoss func(context.Context)
 }
 
 // batch is one answer to main.
@@ -58,7 +59,7 @@ type batch struct {
 func newDispatcher() *dispatcher {
 	return &dispatcher{
 		threads: map[int]*taskThread{}, threadsByID: map[ids.Thread]*taskThread{}, unknownEnds: map[ids.Thread]bool{},
-		nextChanged: wakeup.NewSignal(), hasLostThreads: wakeup.NewSignal(),
+		nextChanged: wakeup.NewSignal(),
 	}
 }
 
@@ -122,7 +123,9 @@ func (d *dispatcher) handleCall(ctx context.Context, call *clientagent.Call) (st
 		return nil, err
 	}
 	if m.serial == mainSerial {
-		d.adoptMain(call.MainShard)
+		if d.adoptMain(call.MainShard) {
+			d.handleLoss(ctx)
+		}
 		return d.waitForBatch(ctx, m)
 	}
 	d.mutex.Lock()

@@ -266,7 +266,7 @@ func (s *Session) submitBuild(ctx context.Context, description BuildDescription,
 	if err != nil {
 		return err
 	}
-	submission.Options.ClientKeyDigest = s.agent.GetKeyDigest()
+	submission.Options.ClientKeyDigest, submission.Options.RestartsLostThreads = s.agent.GetKeyDigest(), true
 	submission.Options.MaxNodes = cmp.Or(submission.Options.MaxNodes, uint32(s.Capacity.GetSize().nodeCount))
 	if s.Status, err = s.pool.SubmitBuild(ctx, submission); err != nil {
 		s.agent.Close()
@@ -274,6 +274,7 @@ func (s *Session) submitBuild(ctx context.Context, description BuildDescription,
 	}
 	s.id = s.Status.Build
 	s.canLeave.Store(description.CanFinishAlone && s.Config.Options.GetDebugSession() == "")
+	s.dispatcher.handleLoss = func(ctx context.Context) { s.handleThreadLoss(ctx, submission) }
 	s.agent.JoinBuild(s.id)
 	if s.Config.OnSubmit != nil {
 		if err := s.Config.OnSubmit(s.Status, submission.Program); err != nil {
@@ -284,7 +285,6 @@ func (s *Session) submitBuild(ctx context.Context, description BuildDescription,
 	s.Background, s.cancelBackground = context.WithCancel(s.extendOutageTimeout(context.WithoutCancel(ctx)))
 	s.downloader = s.downloadPool.NewDownloader(s.Background, s.id)
 	s.Goroutines.Go(func() { s.Capacity.monitorPool(s.Background, s.pool, s.agent.LeaveBuild) })
-	s.Goroutines.Go(func() { s.monitorThreadLosses(s.Background, submission) })
 	s.Goroutines.Go(func() { s.Clock.monitorGate(s.Background, s.agent) })
 	return nil
 }

@@ -16,12 +16,12 @@ import (
 // maxRememberedFailureCount bounds the failures that main repeats after a loss.
 const maxRememberedFailureCount = 20
 
-// adoptMain discards all that earlier mains have been told, unless mainShard is that of the present one.
-func (d *dispatcher) adoptMain(mainShard ids.Shard) {
+// adoptMain discards all that earlier mains have been told, and returns true, unless mainShard is that of the present one.
+func (d *dispatcher) adoptMain(mainShard ids.Shard) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if mainShard <= d.mainShard {
-		return
+		return false
 	}
 	d.mainShard, d.batches, d.firstNumber, d.next = mainShard, nil, 0, batch{}
 	for serial, t := range d.threads {
@@ -32,7 +32,7 @@ func (d *dispatcher) adoptMain(mainShard ids.Shard) {
 	}
 	clear(d.threadsByID)
 	clear(d.unknownEnds)
-	d.hasLostThreads.NotifyReceiver()
+	return true
 }
 
 // recordFailure takes the error of a thread whose failure is that of the build.
@@ -52,13 +52,13 @@ func (d *dispatcher) getMainFailureLocked() string {
 	return d.failure
 }
 
-// monitorThreadLosses reports each loss, and uploads the files for debuggers again, which the same nodes may have held. It returns when ctx ends.
-func (s *Session) monitorThreadLosses(ctx context.Context, submission *client.PreparedBuild) {
-	for s.dispatcher.hasLostThreads.WaitForNotification(ctx, nil) {
-		s.PrintNotice(ctx, "allstop: the pool has lost more nodes than it can recover from. The unfinished commands on nodes start again.")
-		if err := s.pool.RepeatUpload(ctx, submission); err != nil && ctx.Err() == nil {
-			s.PrintNotice(ctx, "allstop: no further debugger may be able to attach: %v", err)
-		}
+// handleThreadLoss uploads the files for debuggers again, which the lost nodes may have held. The new main waits for it, so that
+// every later stop, and the cut of a failure, can be opened.
+func (s *Session) handleThreadLoss(ctx context.Context, submission *client.PreparedBuild) {
+	err := s.pool.RepeatUpload(s.extendOutageTimeout(ctx), submission)
+	s.PrintNotice(ctx, "allstop: the pool has lost more nodes than it can recover from. The unfinished commands on nodes start again.")
+	if err != nil && ctx.Err() == nil {
+		s.PrintNotice(ctx, "allstop: no further debugger may be able to attach: %v", err)
 	}
 }
 

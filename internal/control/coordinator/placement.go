@@ -42,7 +42,7 @@ func (c *Coordinator) runPlacement(ctx context.Context) {
 		lastThreadID:  max(ids.Thread(c.record.ThreadIdLimit), ids.MainThread),
 		threadIDLimit: ids.Thread(c.record.ThreadIdLimit),
 	}
-	p.planner.waitsForLabels = c.client != nil
+	p.planner.waitsForLabels = c.restartsLostThreads()
 	p.workspace.startSearch(ctx, c)
 	ticks := time.Tick(placementInterval)
 	for p.runRound(ctx) == nil {
@@ -105,7 +105,7 @@ func (p *placer) runRound(ctx context.Context) error {
 	} else {
 		plan.repairShards(readyGenerations, isInEpoch, time.Now())
 	}
-	if c.client != nil {
+	if c.restartsLostThreads() {
 		plan.restartLostThreads(c.client.hasLostState.Load(), isInEpoch)
 	}
 	if plan.fatalError != "" {

@@ -11,13 +11,17 @@ import (
 	"allstop/internal/threads/shard"
 )
 
-// The client agent of a build knows all that its threads are to do, so the loss of a shard does not fail such a build. One write to
+// The client of a Ninja or test build knows all that its threads are to do, so the loss of a shard does not fail such a build. One write to
 // Raft retires all its shards, and adds one in which main starts again. journal/lost-threads.md has the reasons.
 //
 // Invariants:
 //   - The retired shards are a prefix of the table, and main is in the next.
 //   - A retired shard has no log and never gets an owner, and no other shard has exchanged an envelope with it.
 //   - No shard is retired during an epoch, so a debugger keeps the threads that have survived until the resume.
+
+func (c *Coordinator) restartsLostThreads() bool {
+	return c.client != nil && c.record.Options.GetRestartsLostThreads()
+}
 
 // findMainShard returns len(shards) if all are retired.
 func findMainShard(shards []*pb.Shard) ids.Shard {
@@ -29,7 +33,7 @@ func findMainShard(shards []*pb.Shard) ids.Shard {
 
 // recordLostState reports whether a restart of the threads answers the fatal error of events.
 func (c *Coordinator) recordLostState(events *pb.BuildEvents) bool {
-	if c.client == nil || !events.IsStateLost {
+	if !c.restartsLostThreads() || !events.IsStateLost {
 		return false
 	}
 	c.client.hasLostState.Store(true)
@@ -37,7 +41,7 @@ func (c *Coordinator) recordLostState(events *pb.BuildEvents) bool {
 	return true
 }
 
-// restartLostThreads replaces the wait for an unrecoverable shard, and the failure after it. The build must have a client agent.
+// restartLostThreads replaces the wait for an unrecoverable shard, and the failure after it.
 func (p *plan) restartLostThreads(hasLostState, isInEpoch bool) {
 	if !hasLostState && len(p.unrecoverableTimes) == 0 {
 		return

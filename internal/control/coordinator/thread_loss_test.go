@@ -59,21 +59,20 @@ func TestRestartWaitsForTheResumeAndForTwoNodes(t *testing.T) {
 	}
 }
 
-func TestLostHistoryRestartsOnlyABuildWithAClient(t *testing.T) {
-	for _, hasClient := range []bool{false, true} {
+func TestLostHistoryRestartsOnlyABuildThatAsksForIt(t *testing.T) {
+	for _, restartsThreads := range []bool{false, true} {
 		p := growBuild(t, newEncodingPool(4))
 		c, previousShardCount := p.c, len(p.c.shards)
 		c.loop.RunEvent(func() {
-			if hasClient {
-				c.client = newClientLink(&pb.BuildRecord{Options: &pb.BuildOptions{ClientKeyDigest: []byte("digest")}})
-			}
+			c.record.Options = &pb.BuildOptions{ClientKeyDigest: []byte("digest"), RestartsLostThreads: restartsThreads}
+			c.client = newClientLink(c.record)
 			owner := c.shards[0].Current.Owner.Name
 			c.applyEvents(owner, c.members[owner], &pb.BuildEvents{Sequence: 1 << 60, FatalError: "artifact is lost", IsStateLost: true})
 		})
-		require.Equal(t, !hasClient, c.isEnding())
+		require.Equal(t, !restartsThreads, c.isEnding())
 		for range 2 {
 			require.NoError(t, p.runRound(t.Context()))
 		}
-		c.loop.RunEvent(func() { require.Equal(t, hasClient, findMainShard(c.shards) == ids.Shard(previousShardCount)) })
+		c.loop.RunEvent(func() { require.Equal(t, restartsThreads, findMainShard(c.shards) == ids.Shard(previousShardCount)) })
 	}
 }
