@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 
+	"allstop/internal/base/pb"
 	"allstop/internal/exec/command/tracing"
 )
 
@@ -14,6 +15,10 @@ type Config struct {
 	HandleHit HitHandler
 	// NewLocator returns the locator for steps, which ends with ctx.
 	NewLocator func(ctx context.Context) Locator
+	// NeedsReports reports whether the command has executed a program whose sanitizer goes on after a report. NewReportHit returns the hit
+	// for such a report of thread tid, or nil. Both are nil if the command never stops at one.
+	NeedsReports func() bool
+	NewReportHit func(tid int, isRace bool) *pb.Hit
 	// WatchOptions are the ptrace options that the tracer's watch needs, or 0 if it has none.
 	WatchOptions int
 	// UndoInterruption is as intercept.Server.UndoInterruption.

@@ -107,7 +107,9 @@ func (f *Follower) FollowLauncher(tid int) {
 // IsTracingLauncher reports whether the supervisor would pass this command's tracer on to the next command.
 func (f *Follower) IsTracingLauncher() bool { return f.tracedLauncherTID.Load() != 0 }
 
-func (f *Follower) getVersion() *version { return cmp.Or(f.config.Table.current.Load(), f.stepVersion) }
+func (f *Follower) getVersion() *version {
+	return cmp.Or(f.config.Table.current.Load(), f.stepVersion, f.getReportVersion())
+}
 
 // getThread registers a thread at its first stop, which can precede the event of its creation.
 func (f *Follower) getThread(tid int) *thread {

@@ -62,7 +62,9 @@ func (f *Follower) handleArrival(t *thread, registers *unix.PtraceRegs, isAfterS
 	if t.passedTrap, t.hasDeferredSignal = registers.Rip, false; t.process.traps[registers.Rip].isInserted {
 		site := t.process.traps[registers.Rip].site
 		f.handleHook(t, site.hook, registers)
-		hit = f.findHit(t, site, registers)
+		if hit = f.findHit(t, site, registers); hit == nil {
+			hit = f.findReport(t, site.hook)
+		}
 	}
 	if f.stepping.isMoving(t) {
 		if end, hasEnded := f.stepping.advanceMotion(registers, isAfterStep); hasEnded {

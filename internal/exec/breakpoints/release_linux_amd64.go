@@ -23,7 +23,8 @@ const (
 	hookRecoverableLeakCheck = "__lsan_do_recoverable_leak_check"
 )
 
-var hooks = append([]string{hookLoader, hookPtrace, hookPrctl, hookInheritingCall, hookSignalCall, hookExit, hookLeakCheck, hookRecoverableLeakCheck}, jumpHooks...)
+var hooks = append([]string{hookLoader, hookPtrace, hookPrctl, hookInheritingCall, hookSignalCall, hookExit, hookLeakCheck, hookRecoverableLeakCheck,
+	hookRaceReport, hookUndefinedBehaviorReport}, jumpHooks...)
 
 const tracedProcessProblem = "a process that has another tracer, or forbids tracing, passes all breakpoints"
 

@@ -34,8 +34,9 @@ type Locator interface {
 // Table is safe for concurrent use. Its zero value has no breakpoints.
 type Table struct {
 	// current is nil while there are no breakpoints.
-	current         atomic.Pointer[version]
-	stopsAtFailures atomic.Bool
+	current atomic.Pointer[version]
+	// reportVersion has no breakpoints. It is nil unless debuggers stop at failures.
+	reportVersion atomic.Pointer[version]
 	// mutex serializes ReplaceBreakpoints.
 	mutex sync.Mutex
 }
@@ -60,7 +61,14 @@ type version struct {
 func (t *Table) ReplaceBreakpoints(set *pb.BreakpointSet, newLocator func(context.Context) Locator, handleStatus func(*pb.BreakpointStatus)) (hasChanged bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.stopsAtFailures.Store(set.GetStopOnFailure())
+	if reports := t.reportVersion.Load(); reports == nil && set.GetStopOnFailure() {
+		reports = &version{}
+		reports.startLocator(newLocator)
+		t.reportVersion.Store(reports)
+	} else if reports != nil && !set.GetStopOnFailure() {
+		t.reportVersion.Store(nil)
+		reports.closeLocator()
+	}
 	previous, next := t.current.Load(), &version{handleStatus: handleStatus, reportedProblems: map[uint32][]string{}}
 	next.breakpoints = slices.DeleteFunc(slices.Clone(set.GetBreakpoints()), func(breakpoint *pb.Breakpoint) bool { return !breakpoint.IsNative })
 	switch {
@@ -88,7 +96,7 @@ func (v *version) startLocator(newLocator func(context.Context) Locator) {
 func (t *Table) IsEmpty() bool { return t.current.Load() == nil }
 
 // StopsAtFailures reports whether a debugger wants the hits of crashes.
-func (t *Table) StopsAtFailures() bool { return t.stopsAtFailures.Load() }
+func (t *Table) StopsAtFailures() bool { return t.reportVersion.Load() != nil }
 
 // The methods of a version accept nil as their receiver.
 

@@ -12,11 +12,14 @@ import (
 func (g *Group) SetBreakpoints(set *pb.BreakpointSet, handleStatus func(*pb.BreakpointStatus)) {
 	g.runner.mutex.Lock()
 	defer g.runner.mutex.Unlock()
-	if g.closed || !g.breakpoints.ReplaceBreakpoints(set, g.runner.newLocator, handleStatus) {
+	if g.closed {
 		return
 	}
+	stoppedAtFailures := g.breakpoints.StopsAtFailures()
+	hasChanged := g.breakpoints.ReplaceBreakpoints(set, g.runner.newLocator, handleStatus)
+	hasFilterChanged := stoppedAtFailures != g.breakpoints.StopsAtFailures()
 	for command := range g.running {
-		if command.process.breakpoints != nil {
+		if hasChanged && command.process.breakpoints != nil || hasFilterChanged && command.process.reports.isRequested() {
 			command.breakpointsChanged.NotifyReceiver()
 		}
 	}

@@ -40,10 +40,13 @@ func newTreeBreakpoints(process Process) treeBreakpoints {
 
 // getFollower returns nil if the command needs none.
 func (t *supervisedTree) getFollower(step *breakpoints.Step) *breakpoints.Follower {
-	if b := &t.breakpoints; b.follower == nil && b.config.Table != nil && (step != nil || !b.config.Table.IsEmpty()) {
+	if b := &t.breakpoints; b.follower == nil && b.config.Table != nil && (step != nil || !b.config.Table.IsEmpty() || t.reports.isRequested()) {
 		server := cmp.Or(t.server, intercept.NewServer(intercept.Config{}))
 		server.StopPatching()
 		b.config.Tracer, b.config.UndoInterruption = t.tracer, server.UndoInterruption
+		if t.reports != nil && t.crashes != nil {
+			b.config.NeedsReports, b.config.NewReportHit = t.reports.isRequested, t.crashes.NewReportHit
+		}
 		b.follower = breakpoints.NewFollower(b.config)
 	}
 	return t.breakpoints.follower
@@ -59,6 +62,9 @@ func (t *supervisedTree) followLauncher() {
 }
 
 func (t *supervisedTree) applyBreakpoints(step *breakpoints.Step) {
+	if t.reports.isRequested() {
+		defer t.reports.settle()
+	}
 	if follower := t.getFollower(step); follower != nil {
 		follower.AttachThreads(step)
 	}

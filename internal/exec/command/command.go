@@ -85,6 +85,8 @@ type Process struct {
 	// breakpoints is nil if HandleHit is.
 	breakpoints *breakpoints.Table
 	newLocator  func(context.Context) breakpoints.Locator
+	// reports is nil if HandleHit is, or with ExpectsCrash.
+	reports *reportRequest
 	// createDirectory gives an in-place command a directory for core files.
 	createDirectory func() (string, error)
 	// slotCount is 0 if the command holds no slot.
@@ -259,6 +261,9 @@ func (c *Command) markStarted(process *Process) error {
 	}
 	if process.HandleHit != nil {
 		process.breakpoints, process.newLocator = &c.group.breakpoints, c.group.runner.newLocator
+	}
+	if process.HandleHit != nil && !process.ExpectsCrash {
+		process.reports = newReportRequest(c.breakpointsChanged)
 	}
 	c.isStarted, c.process = true, *process
 	// These functions refer to the build, and would keep it in memory while a failed command is retained.

@@ -2,11 +2,56 @@ package command
 
 import (
 	"context"
+	"slices"
 
 	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
 	"allstop/internal/exec/command/inspector"
 	"allstop/internal/exec/command/kernel"
+	"allstop/internal/exec/command/tracing"
 )
+
+func (t *supervisedTree) configureDebugging(process Process) {
+	t.breakpoints, t.crashConfig, t.reports = newTreeBreakpoints(process), t.newCrashConfig(process), process.reports
+}
+
+// abandonCrashes releases the stops that wait for a debugger.
+func (t *supervisedTree) abandonCrashes() {
+	if t.crashes.AbandonCrashes(); t.reports != nil {
+		t.reports.settle()
+	}
+}
+
+// newReportCheck returns a function for a thread that has just executed a program. Unless its result is nil, that must run while the stops are held.
+func (t *supervisedTree) newReportCheck() func(tid int) func() {
+	request, table := t.reports, t.breakpoints.config.Table
+	return func(tid int) func() {
+		if request == nil || wakeup.IsClosed(request.settled) || !table.StopsAtFailures() {
+			return nil
+		}
+		return func() {
+			if inspector.HasRecoveringSanitizer(tid) {
+				request.isNeeded.Store(true)
+				request.breakpointsChanged.NotifyReceiver()
+				<-request.settled
+			}
+		}
+	}
+}
+
+// runWhileHeld reports whether any of tasks is not nil. Those then run in the background, followed by ReleaseStops.
+func runWhileHeld(tracer *tracing.Tracer, tasks ...func()) (isHeld bool) {
+	if tasks = slices.DeleteFunc(tasks, func(task func()) bool { return task == nil }); len(tasks) == 0 {
+		return false
+	}
+	go func() {
+		defer tracer.ReleaseStops()
+		for _, task := range tasks {
+			task()
+		}
+	}()
+	return true
+}
 
 // newCrashConfig returns the fields that derive from process.
 func (t *supervisedTree) newCrashConfig(process Process) inspector.CrashConfig {

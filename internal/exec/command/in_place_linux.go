@@ -64,6 +64,6 @@ func (t *supervisedTree) prepareInPlace(process Process) error {
 	_ = process.Observer.HandleUnobservable(err)
 	t.releaseResources()
 	*t, process.Observer = supervisedTree{platform: t.platform, directory: t.directory, program: t.program, exit: t.exit}, nil
-	t.breakpoints, t.crashConfig = newTreeBreakpoints(process), t.newCrashConfig(process)
+	t.configureDebugging(process)
 	return t.prepareInPlace(process)
 }

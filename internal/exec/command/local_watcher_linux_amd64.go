@@ -18,11 +18,8 @@ import (
 	"allstop/internal/exec/intercept"
 )
 
-const (
-	localWatchOptions = watchOptions | unix.PTRACE_O_TRACEEXEC
-	// maxFollowedCallCount bounds the time that the stops at its system calls add to one thread, at a few seconds. The thread is then released.
-	maxFollowedCallCount = 100_000
-)
+// maxFollowedCallCount bounds the time that the stops at its system calls add to one thread, at a few seconds. The thread is then released.
+const maxFollowedCallCount = 100_000
 
 // localWatcher traces a command that has neither a PID namespace nor a seccomp filter, in order to see its crashes. A filter would
 // need no_new_privs, under which sudo fails. The watcher instead releases a process before it could notice its tracer:
@@ -33,10 +30,11 @@ const (
 //
 // Only the tracer's thread uses it, except for isFollowed.
 type localWatcher struct {
-	tracer      *tracing.Tracer
-	crashes     *inspector.CrashRecorder
-	server      *intercept.Server
-	launcherTID int
+	tracer       *tracing.Tracer
+	crashes      *inspector.CrashRecorder
+	server       *intercept.Server
+	checkReports func(tid int) func()
+	launcherTID  int
 	// isFollowed has the tids that stop at system calls, and callCounts the number of their calls.
 	isFollowed sync.Map
 	callCounts map[int]int
@@ -50,20 +48,20 @@ type localWatcher struct {
 func (t *supervisedTree) startLocalWatcher(launcherTID int) {
 	t.createCrashRecorder()
 	w := &localWatcher{
-		tracer: t.tracer, crashes: t.crashes, server: intercept.NewServer(intercept.Config{}), launcherTID: launcherTID,
+		tracer: t.tracer, crashes: t.crashes, server: intercept.NewServer(intercept.Config{}), launcherTID: launcherTID, checkReports: t.newReportCheck(),
 		callCounts: map[int]int{}, isCreatingTracer: map[int]bool{}, reexecutions: map[int]*reexecution{},
 	}
 	t.tracer.SetWatch(&tracing.Watch{
-		LauncherTID: launcherTID, Options: localWatchOptions, FollowsSystemCalls: w.followsSystemCalls, HandleEvent: w.handleEvent, HandleStop: w.handleStop,
+		LauncherTID: launcherTID, Options: watchOptions, FollowsSystemCalls: w.followsSystemCalls, HandleEvent: w.handleEvent, HandleStop: w.handleStop,
 	})
 	var err error
-	<-t.tracer.SubmitOperation(func() { err = tracing.CallPtrace(unix.PTRACE_SEIZE, launcherTID, localWatchOptions) })
+	<-t.tracer.SubmitOperation(func() { err = tracing.CallPtrace(unix.PTRACE_SEIZE, launcherTID, watchOptions) })
 	if err != nil {
 		t.tracer.SetWatch(nil)
 		t.crashes.RecordFailure(fmt.Errorf("the agent may not trace the command: %w", err))
 		return
 	}
-	t.breakpoints.config.WatchOptions, t.watchedLauncherTID = localWatchOptions, launcherTID
+	t.breakpoints.config.WatchOptions, t.watchedLauncherTID = watchOptions, launcherTID
 }
 
 func (w *localWatcher) followsSystemCalls(tid int) bool {
@@ -94,11 +92,11 @@ func (w *localWatcher) handleEvent(stop tracing.Stop) (isHeld bool) {
 		return w.crashes.HandleExit(stop)
 	case event == unix.PTRACE_EVENT_STOP && !stop.IsGroupStop():
 		// Threads cannot inherit PTRACE_O_EXITKILL from the launcher thread, because the supervisor must outlive the agent.
-		_ = unix.PtraceSetOptions(tid, localWatchOptions|unix.PTRACE_O_EXITKILL)
+		_ = unix.PtraceSetOptions(tid, watchOptions|unix.PTRACE_O_EXITKILL)
 		w.server.UndoInterruption(tid, func() bool { return true })
 		// This is also the first stop of a new thread, which can precede the event in its parent.
 		if len(w.callCounts) > 0 && !w.followsSystemCalls(tid) {
-			return w.classifyProgram(tid)
+			return runWhileHeld(w.tracer, w.classifyProgram(tid))
 		}
 	case stop.IsSystemCall():
 		w.handleSystemCall(stop)
@@ -114,7 +112,7 @@ func (w *localWatcher) handleExecution(tid int) (isHeld bool) {
 		w.reexecutions[tid] = newReexecution(tid)
 		return false
 	}
-	return w.classifyProgram(tid)
+	return runWhileHeld(w.tracer, w.classifyProgram(tid), w.checkReports(tid))
 }
 
 // mayGainPrivileges is also true for a program that cannot be read, since the kernel then hides its file.
@@ -127,12 +125,12 @@ func mayGainPrivileges(path string) bool {
 	return err == nil || info.Mode()&(fs.ModeSetuid|fs.ModeSetgid) != 0
 }
 
-// classifyProgram adds tid to isFollowed if that applies. If it returns true, that happens in the background, followed by ReleaseStops.
-func (w *localWatcher) classifyProgram(tid int) (isHeld bool) {
+// classifyProgram adds tid to isFollowed if that applies. If that needs a search of its program, it returns the function that does it.
+func (w *localWatcher) classifyProgram(tid int) (search func()) {
 	directory := fmt.Sprintf("/proc/%d/", tid)
 	info, err := os.Stat(directory + "exe")
 	if err != nil {
-		return false
+		return nil
 	}
 	// These reads fail if the thread has been killed.
 	arguments, _ := kernel.ReadFile(directory + "cmdline")
@@ -146,16 +144,14 @@ func (w *localWatcher) classifyProgram(tid int) (isHeld bool) {
 	}
 	if found, isKnown := inspector.LookUpMentions(info); isKnown {
 		applyMentions(found)
-		return false
+		return nil
 	}
-	go func() {
-		defer w.tracer.ReleaseStops()
+	return func() {
 		if file, err := os.Open(directory + "exe"); err == nil {
 			defer file.Close()
 			applyMentions(inspector.ReadMentions(file))
 		}
-	}()
-	return true
+	}
 }
 
 func (w *localWatcher) handleSystemCall(stop tracing.Stop) {

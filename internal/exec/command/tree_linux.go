@@ -51,6 +51,7 @@ type supervisedTree struct {
 	// crashes is nil if the command has no watcher. crashConfig refers to the build until releaseResources.
 	crashes     *inspector.CrashRecorder
 	crashConfig inspector.CrashConfig
+	reports     *reportRequest
 	// watchedLauncherTID is 0 unless a watcher has seized the supervisor's thread.
 	watchedLauncherTID int
 	// stderr is nil if the output is merged. Both are nil if the command uses the caller's streams.
@@ -65,7 +66,7 @@ type supervisedTree struct {
 
 func (p *linuxPlatform) prepareTree(directory supervisor.Directory, process Process) (processTree, error) {
 	tree := &supervisedTree{platform: p, directory: directory, program: process.Argv[0], overlay: process.Overlay, volume: process.volume, test: process.Test, exit: make(chan Exit, 1)}
-	tree.breakpoints, tree.crashConfig = newTreeBreakpoints(process), tree.newCrashConfig(process)
+	tree.configureDebugging(process)
 	prepare := tree.prepareSandboxed
 	if p.isInPlace {
 		prepare = tree.prepareInPlace
@@ -342,7 +343,7 @@ func (t *supervisedTree) signalProcesses(request supervisor.SignalRequest) {
 }
 
 func (t *supervisedTree) killProcesses() {
-	t.crashes.AbandonCrashes()
+	t.abandonCrashes()
 	// If the supervisor is gone, receiveReplies notices.
 	_ = t.supervisor.socket.SendMessage(supervisor.Request{})
 }
@@ -364,7 +365,7 @@ func (t *supervisedTree) readOutput() (stdout, stderr []byte) {
 func (t *supervisedTree) releaseResources() {
 	t.releaseBreakpoints()
 	t.shortages.close()
-	t.crashes.AbandonCrashes()
+	t.abandonCrashes()
 	t.crashConfig, t.isSupervisorBroken = inspector.CrashConfig{}, t.isSupervisorBroken || t.isLauncherWatched()
 	if t.hasDaemons {
 		t.tracer.DetachThreads(func(int) bool { return true })

@@ -26,17 +26,20 @@ type watcher struct {
 	// system calls arrive as ptrace stops, so no thread may be detached.
 	isObserved, hasListener bool
 	// crashes is nil for a session, and for an in-place command without Process.RecordsCrashes.
-	crashes *inspector.CrashRecorder
+	crashes      *inspector.CrashRecorder
+	checkReports func(tid int) func()
 	// shortages is nil unless the command has a Process.HandleRefusal.
 	shortages *shortageWatch
 }
 
-// watchOptions make the kernel trace the children of a traced thread, and stop each thread before its exit.
-const watchOptions = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEEXIT | unix.PTRACE_O_TRACESYSGOOD
+// watchOptions make the kernel trace the children of a traced thread, and stop each thread after an execve and before its exit.
+const watchOptions = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEEXEC | unix.PTRACE_O_TRACEEXIT |
+	unix.PTRACE_O_TRACESYSGOOD
 
 // startWatcher follows the preparation of a command, and serves its calls until its launcher thread has exited.
 func (t *supervisedTree) startWatcher(reply supervisor.Reply, workPath string, observer intercept.Handler) error {
 	w := &watcher{tracer: t.tracer, launcherTID: t.supervisor.findThread(reply.LauncherTID), isObserved: observer != nil, hasListener: reply.HasListener}
+	w.checkReports = t.newReportCheck()
 	config := intercept.Config{WorkingDirectory: workPath, Handler: observer, ReleaseThread: w.releaseThread, Test: t.test, LauncherTID: w.launcherTID}
 	watch := &tracing.Watch{LauncherTID: w.launcherTID, KeepsStoppedProcesses: w.isObserved, Options: w.getOptions(), HandleEvent: w.handleEvent, HandleStop: w.handleStop}
 	if w.shortages = t.shortages; w.shortages != nil {
@@ -93,6 +96,9 @@ func (w *watcher) getOptions() int {
 
 // handleEvent implements tracing.Watch.HandleEvent.
 func (w *watcher) handleEvent(stop tracing.Stop) (isHeld bool) {
+	if stop.GetEvent() == unix.PTRACE_EVENT_EXEC {
+		return runWhileHeld(w.tracer, w.checkReports(stop.TID))
+	}
 	return stop.GetEvent() == unix.PTRACE_EVENT_EXIT && stop.TID != w.launcherTID && w.crashes.HandleExit(stop)
 }
 

@@ -42,6 +42,8 @@ type CrashRecorder struct {
 	// crashed. Only the tracer's thread uses them.
 	isExamined      map[int]bool
 	crashedChildren map[int]unix.Signal
+	// explainsExit has the pids for which NewReportHit has returned a hit. If it is true, their exit needs none.
+	explainsExit map[int]bool
 	// shown is nil unless a call of HandleHit is in progress.
 	shown atomic.Pointer[crash]
 
@@ -61,11 +63,24 @@ type crash struct {
 	exitCode int
 	// isForwarded is set if the process raises the signal of its child, as timeout does.
 	isForwarded bool
+	// isShown is set if debuggers have stopped at the report that causes the exit.
+	isShown bool
+}
+
+// identifyProcess takes the status file of c.tid, and returns c.pid.
+func (c *crash) identifyProcess(status []byte) int {
+	c.pid, c.parentPID = int(kernel.ParseField(status, "Tgid:")), int(kernel.ParseField(status, "PPid:"))
+	return c.pid
+}
+
+// isExpected reports whether the parent of c has started its own program, as GoogleTest does for a death test, and so judges the result itself.
+func (r *CrashRecorder) isExpected(c *crash) bool {
+	return c.parentPID != r.config.Tracer.SupervisorPID && runSameProgram(c.tid, c.parentPID)
 }
 
 // NewCrashRecorder returns a recorder that the caller must close.
 func NewCrashRecorder(config CrashConfig) *CrashRecorder {
-	r := &CrashRecorder{config: config, isExamined: map[int]bool{}, crashedChildren: map[int]unix.Signal{}}
+	r := &CrashRecorder{config: config, isExamined: map[int]bool{}, crashedChildren: map[int]unix.Signal{}, explainsExit: map[int]bool{}}
 	r.config.GetDirectory = sync.OnceValues(config.GetDirectory)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	return r
@@ -100,14 +115,13 @@ func (r *CrashRecorder) HandleExit(stop tracing.Stop) (isHeld bool) {
 
 // beginCrash completes c from status, which is that of its thread.
 func (r *CrashRecorder) beginCrash(c *crash, status []byte) (isHeld bool) {
-	c.pid, c.parentPID = int(kernel.ParseField(status, "Tgid:")), int(kernel.ParseField(status, "PPid:"))
 	// Several threads of a process can crash at once.
-	if r.isExamined[c.pid] || r.ctx.Err() != nil {
+	if r.isExamined[c.identifyProcess(status)] || r.ctx.Err() != nil {
 		return false
 	}
 	r.isExamined[c.pid], c.isForwarded = true, c.signal != 0 && r.crashedChildren[c.pid] == c.signal
-	// A program that starts itself, as GoogleTest does for a death test, judges the result itself.
-	isExpected := c.parentPID != r.config.Tracer.SupervisorPID && runSameProgram(c.tid, c.parentPID)
+	isExpected := r.isExpected(c)
+	c.isShown = c.signal == 0 && r.explainsExit[c.pid]
 	if !isExpected {
 		r.crashedChildren[c.parentPID] = c.signal
 	}
@@ -162,9 +176,9 @@ func (r *CrashRecorder) handleCrashLocked(c *crash, isExpected bool) error {
 	}
 	// An inspection during the hit reads the path of the directory.
 	directory, directoryErr := r.config.GetDirectory()
-	if r.config.HandleHit != nil && !isExpected && !c.isForwarded {
+	if r.config.HandleHit != nil && !isExpected && !c.isForwarded && !c.isShown {
 		r.shown.Store(c)
-		r.config.HandleHit(r.ctx, c.newHit())
+		r.config.HandleHit(r.ctx, c.newHit(c.describeEnd()))
 		r.shown.Store(nil)
 	}
 	if err := cmp.Or(r.ctx.Err(), directoryErr); err != nil {
@@ -194,14 +208,19 @@ func (c *crash) markProcess(process *CapturedProcess) {
 	process.Image.Signal, process.Summary.Signal = int(c.signal), cmp.Or(unix.SignalName(c.signal), sanitizerReport)
 }
 
-func (c *crash) newHit() *pb.Hit {
-	status := kernel.ReadThreadStatus(c.tid)
-	name, _ := kernel.ReadFile(fmt.Sprintf("/proc/%d/comm", c.pid)) // The process may have been killed.
+func (c *crash) describeEnd() string {
 	cause := "has printed a " + sanitizerReport
 	if c.signal != 0 {
 		cause = fmt.Sprintf("has received %s (%v)", unix.SignalName(c.signal), c.signal)
 	}
-	text := fmt.Sprintf("process %d (%s) %s, and is about to end with exit code %d", kernel.ParseInnerID(status, "NStgid:"), bytes.TrimSuffix(name, []byte("\n")), cause, c.exitCode)
+	return fmt.Sprintf("%s, and is about to end with exit code %d", cause, c.exitCode)
+}
+
+// newHit takes the predicate of a sentence about the process.
+func (c *crash) newHit(event string) *pb.Hit {
+	status := kernel.ReadThreadStatus(c.tid)
+	name, _ := kernel.ReadFile(fmt.Sprintf("/proc/%d/comm", c.pid)) // The process may have been killed.
+	text := fmt.Sprintf("process %d (%s) %s", kernel.ParseInnerID(status, "NStgid:"), bytes.TrimSuffix(name, []byte("\n")), event)
 	return &pb.Hit{
 		Reason: pb.HitReason_HIT_REASON_FAILURE, Text: strings.ToValidUTF8(text, "\uFFFD"), Native: &pb.NativeHit{Tid: uint32(kernel.ParseInnerID(status, "NSpid:"))},
 	}

@@ -20,11 +20,14 @@ const (
 	MentionsTracing Mentions = 1 << iota
 	mentionsSanitizer
 	mentionsGo
+	// mentionsRecovery is set by a sanitizer that goes on after a report.
+	mentionsRecovery
 )
 
 var mentionedStrings = map[string]Mentions{
 	"ptrace": MentionsTracing, "TracerPid": MentionsTracing, "asan.so": MentionsTracing, "lsan.so": MentionsTracing, "libclang_rt.asan": MentionsTracing,
 	"__sanitizer_report_error_summary": mentionsSanitizer, "\xff Go buildinf:": mentionsGo,
+	"__tsan_init": mentionsRecovery, "libtsan.so": mentionsRecovery, "__ubsan_handle_": mentionsRecovery, "libubsan.so": mentionsRecovery,
 }
 
 // FindMentions returns the topics of text.
@@ -63,18 +66,19 @@ func LookUpMentions(info os.FileInfo) (found Mentions, isKnown bool) {
 
 // ReadMentions returns the topics of the program or library in file. It interprets nothing but the program headers.
 func ReadMentions(file *os.File) (found Mentions) {
-	const chunkSize, overlap, maxEntryCount = 1 << 20, 64, 4096
+	const maxEntryCount = 4096
 	info, err := file.Stat()
 	if err != nil || !info.Mode().IsRegular() {
 		return 0
 	} else if found, isKnown := LookUpMentions(info); isKnown {
 		return found
 	}
-	chunk := make([]byte, chunkSize+overlap)
-	for offset, end := int64(0), min(measureLoadedSize(file), info.Size()); offset < end; offset += chunkSize {
-		size, _ := file.ReadAt(chunk[:min(chunkSize+overlap, end-offset)], offset) // The file may have shrunk.
-		found |= FindMentions(chunk[:size])
+	// Only the symbol table of a statically linked file names the functions of its libraries.
+	end := info.Size()
+	if segmentEnds := listSegmentEnds(file); segmentEnds != nil {
+		end = min(end, slices.Max(segmentEnds))
 	}
+	found = searchFile(file, end)
 	mentionCache.Lock()
 	defer mentionCache.Unlock()
 	if len(mentionCache.entries)%maxEntryCount == 0 {
@@ -84,21 +88,34 @@ func ReadMentions(file *os.File) (found Mentions) {
 	return found
 }
 
-// measureLoadedSize returns the end of the segments of a dynamically linked file, which omits its debug information. The result
-// for any other file is unbounded, since only its symbol table names the functions of its libraries.
-func measureLoadedSize(file io.ReaderAt) (size int64) {
-	const unbounded, maxSegmentCount = 1 << 62, 256
+// searchFile returns the topics of the first size bytes of file.
+func searchFile(file *os.File, size int64) (found Mentions) {
+	const chunkSize, overlap = 1 << 20, 64
+	chunk := make([]byte, min(chunkSize+overlap, size))
+	for offset, err := int64(0), error(nil); offset < size && err == nil; offset += chunkSize {
+		var readSize int
+		readSize, err = file.ReadAt(chunk[:min(chunkSize+overlap, size-offset)], offset)
+		found |= FindMentions(chunk[:readSize])
+	}
+	return found
+}
+
+// listSegmentEnds returns the offset at which each loaded segment ends, or nil unless file is dynamically linked and has 64 bits.
+func listSegmentEnds(file io.ReaderAt) (ends []int64) {
+	const maxOffset, maxSegmentCount = 1 << 61, 256
 	var header elf.Header64
-	if binary.Read(io.NewSectionReader(file, 0, unbounded), binary.LittleEndian, &header) != nil || elf.Class(header.Ident[elf.EI_CLASS]) != elf.ELFCLASS64 {
-		return unbounded
+	if binary.Read(io.NewSectionReader(file, 0, maxOffset), binary.LittleEndian, &header) != nil || elf.Class(header.Ident[elf.EI_CLASS]) != elf.ELFCLASS64 {
+		return nil
 	}
 	segments := make([]elf.Prog64, min(header.Phnum, maxSegmentCount))
-	if binary.Read(io.NewSectionReader(file, int64(header.Phoff%unbounded), unbounded), binary.LittleEndian, segments) != nil ||
+	if binary.Read(io.NewSectionReader(file, int64(header.Phoff%maxOffset), maxOffset), binary.LittleEndian, segments) != nil ||
 		!slices.ContainsFunc(segments, func(segment elf.Prog64) bool { return elf.ProgType(segment.Type) == elf.PT_DYNAMIC }) {
-		return unbounded
+		return nil
 	}
 	for _, segment := range segments {
-		size = max(size, int64((segment.Off+segment.Filesz)%unbounded))
+		if elf.ProgType(segment.Type) == elf.PT_LOAD {
+			ends = append(ends, int64((segment.Off+segment.Filesz)%maxOffset))
+		}
 	}
-	return size
+	return ends
 }

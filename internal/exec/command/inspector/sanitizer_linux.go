@@ -1,6 +1,7 @@
 package inspector
 
 import (
+	"fmt"
 	"os"
 	"path"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"allstop/internal/base/pb"
 	"allstop/internal/exec/backtrace"
 	"allstop/internal/exec/command/kernel"
 )
@@ -58,4 +60,31 @@ func isSanitizerExit(thread kernel.ThreadStatus) bool {
 	defer file.Close()
 	// A Go program with the race detector has such a runtime, but makes all its system calls itself.
 	return ReadMentions(file)&(mentionsSanitizer|mentionsGo) == mentionsSanitizer
+}
+
+// HasRecoveringSanitizer reports whether the program of tid has a sanitizer that goes on after a report.
+func HasRecoveringSanitizer(tid int) bool {
+	file, err := os.Open(fmt.Sprintf("/proc/%d/exe", tid))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	// The first segment has the dynamic symbols.
+	segmentEnds := listSegmentEnds(file)
+	return segmentEnds != nil && searchFile(file, segmentEnds[0])&mentionsRecovery != 0
+}
+
+// NewReportHit returns the hit for a report after which the process of tid may go on. It returns nil unless that is the first of its
+// process, and is not expected. It must run on the tracer's thread.
+func (r *CrashRecorder) NewReportHit(tid int, isRace bool) *pb.Hit {
+	c := &crash{tid: tid}
+	if _, isReported := r.explainsExit[c.identifyProcess(kernel.ReadThreadStatus(tid))]; isReported || r.isExpected(c) {
+		return nil
+	}
+	// After a report of undefined behavior, another sanitizer can still end the process for another reason.
+	r.explainsExit[c.pid] = isRace || !HasShadowMemory(tid)
+	if isRace {
+		return c.newHit("has printed a " + sanitizerReport)
+	}
+	return c.newHit("is about to print a " + sanitizerReport + " of undefined behavior")
 }
