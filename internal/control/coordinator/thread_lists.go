@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"maps"
+	"time"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
@@ -52,5 +53,5 @@ func (c *Coordinator) applyThreadList(node ids.Node, answer *pb.LastLines) {
 	c.backupListings.ApplyListing(c.threads, answer.Threads, eventlog.GetWriteQuorum(len(active.Backups)))
 	c.debug.HandleBackupListing(ids.Shard(answer.Shard), hasReadQuorum(active.Backups, func(backup *pb.Peer) bool {
 		return !c.threadListRequests[threadListRequest{answer.Shard, active.Generation, backup.Name}]
-	}))
+	}), time.Now())
 }

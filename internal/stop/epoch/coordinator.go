@@ -78,6 +78,8 @@ type Config struct {
 	Breakpoints *pb.BreakpointSet
 	// MaxStopDuration is the time after which a stop expires; 0 for no limit.
 	MaxStopDuration time.Duration
+	// HasShownLines reports whether the log has all lines of shard that the saved stop has shown.
+	HasShownLines func(shard ids.Shard) bool
 	// Threads is only read, to display the threads of a shard without a report.
 	Threads *snapshot.ThreadTable
 	// TimestampOrigin is the time from which Directive.SendTimeNs counts.
@@ -113,8 +115,8 @@ type Coordinator struct {
 	members       []*member // sorted by name
 	membersByName map[ids.Node]*member
 	shards        []shardEntry
-	// unlistedShards holds the shards of earlier terms that have not sent their state in this one.
-	unlistedShards  map[ids.Shard]bool
+	// unlistedShards holds the shards of earlier terms that have not sent their state in this one, with their owners at its start.
+	unlistedShards  map[ids.Shard]nodeIncarnation
 	listingDeadline time.Time
 	// backupListedShards holds the unlisted shards whose threads the thread table has from all their backups.
 	backupListedShards map[ids.Shard]bool
@@ -146,7 +148,7 @@ func NewCoordinator(config Config, now time.Time) *Coordinator {
 	c := &Coordinator{
 		config: config, phase: PhaseRunning, breakpoints: config.Breakpoints,
 		consumedHits: map[nodeIncarnation]uint64{}, shownHits: maps.Collect(maps.All(state.ShownHitIds)),
-		unlistedShards: map[ids.Shard]bool{}, backupListedShards: map[ids.Shard]bool{}, listingDeadline: now.Add(ListingTimeout),
+		unlistedShards: map[ids.Shard]nodeIncarnation{}, backupListedShards: map[ids.Shard]bool{}, listingDeadline: now.Add(ListingTimeout),
 		started: state.Started, heldBy: state.HeldBy,
 		nextEpoch: config.EpochLimit + 1, epochLimit: config.EpochLimit,
 		endedEpoch: state.ResumedEpoch, resumedEpoch: state.ResumedEpoch,

@@ -150,7 +150,7 @@ func (c *Coordinator) updateOwnership(shards []*pb.Shard) (handedOver []ids.Shar
 			}
 			c.shards = append(c.shards, shardEntry{shardOwnership: ownership, firstUnbrokenGeneration: ownership.firstGeneration})
 			if inherited && shard.Active != nil {
-				c.unlistedShards[ids.Shard(index)] = true
+				c.unlistedShards[ids.Shard(index)] = getNodeIncarnation(shard.Active.Owner)
 			}
 		case c.shards[index].owner == ownership.owner:
 		case shard.Current.GetFollowsHandover():

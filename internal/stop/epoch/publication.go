@@ -15,7 +15,7 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 	s.state, s.stateDeadline = chooseWait(waitFacts{
 		lacksShards: len(c.shards) == 0, placementDeadline: s.openTime.Add(PlacementTimeout),
 		lacksReports: c.isAnyMemberAwaited(), budgetEnd: s.budgetEnd,
-		lacksThreadLists: c.HasUnlistedShards(), listingDeadline: c.listingDeadline,
+		lacksThreadLists: c.awaitsShardState(), listingDeadline: c.listingDeadline,
 	}, s.expiryTime)
 	if wasAwaitingReports && s.state != awaitingReports {
 		c.effects.LateNodes = append(c.effects.LateNodes, c.listLateNodes()...)

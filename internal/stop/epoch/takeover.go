@@ -70,7 +70,7 @@ func (c *Coordinator) HandleShardState(shard ids.Shard, now time.Time) {
 		// The shard has started during a step or a stop. A report that is on its way may lack it too.
 		c.directMembers([]*member{m}, now)
 	}
-	if c.unlistedShards[shard] {
+	if _, isUnlisted := c.unlistedShards[shard]; isUnlisted {
 		delete(c.unlistedShards, shard)
 		c.publishIfReady(now)
 	}
@@ -79,12 +79,26 @@ func (c *Coordinator) HandleShardState(shard ids.Shard, now time.Time) {
 
 // LacksThreadList reports whether the threads of a shard of an earlier term are known neither from its owner nor from its backups.
 func (c *Coordinator) LacksThreadList(shard ids.Shard) bool {
-	return c.unlistedShards[shard] && !c.backupListedShards[shard]
+	_, isUnlisted := c.unlistedShards[shard]
+	return isUnlisted && !c.backupListedShards[shard]
+}
+
+// awaitsShardState reports whether the open stop needs the state of a shard of an earlier term. Debuggers show a saved stop until its
+// successor replaces it, so that waits for no failed node whose threads and lines it knows: more nodes may fail during each recovery.
+func (c *Coordinator) awaitsShardState() bool {
+	for shard, owner := range c.unlistedShards {
+		m := c.membersByName[owner.name]
+		if m != nil && m.nodeIncarnation == owner && m.isAlive() || !c.stop.continuesRecord || c.LacksThreadList(shard) || !c.config.HasShownLines(shard) {
+			return true
+		}
+	}
+	return false
 }
 
 // HandleBackupListing notes that the thread table has the threads of shard from another backup, and if isComplete, from all.
-func (c *Coordinator) HandleBackupListing(shard ids.Shard, isComplete bool) {
+func (c *Coordinator) HandleBackupListing(shard ids.Shard, isComplete bool, now time.Time) {
 	c.backupListedShards[shard] = isComplete
+	c.publishIfReady(now)
 	c.reviseSilentShards()
 }
 

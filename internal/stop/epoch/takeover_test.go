@@ -69,6 +69,25 @@ func TestSuccessorListsThreadsOfNodeThatFailedWithPredecessor(t *testing.T) {
 	}
 }
 
+func TestSavedStopWaitsForNoFailedNodeWhoseThreadsAndLinesAreKnown(t *testing.T) {
+	for _, test := range []struct{ isSilent, hasLines, isListed bool }{{true, true, true}, {false, true, true}, {true, false, true}, {true, true, false}} {
+		f := newFixture(t, 2)
+		f.config.HasShownLines = func(ids.Shard) bool { return test.hasLines }
+		f.pauseBuild()
+		f.confirmNodes(0, 1)
+		if f.silentShards[1] = true; test.isSilent {
+			f.nodes[1].Health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
+		}
+		f.failOver(f.ExportState()(), newStoppedStatus())
+		f.advanceTime(epoch.TakeoverTimeout)
+		f.confirmNodes(0)
+		f.advanceTime(epoch.StopTimeout)
+		f.config.Threads.PlaceThread(&pb.ThreadInfo{Id: 2}, 1)
+		f.HandleBackupListing(1, test.isListed, f.now)
+		require.Equal(t, test.isSilent && test.hasLines && test.isListed, f.GetRevision() != nil, "%+v", test)
+	}
+}
+
 // Both nodes answer the probe, but the state and the report of the second are late.
 func TestSuccessorWaitsForThreadsOfLiveNode(t *testing.T) {
 	for _, stateArrives := range []bool{true, false} {
@@ -124,9 +143,9 @@ func TestThreadsFromOneBackupAreListedWhileAnotherIsSilent(t *testing.T) {
 	stopEpoch := f.GetRevision().Snapshot.Epoch
 
 	f.config.Threads.PlaceThread(&pb.ThreadInfo{Id: 2}, 1)
-	f.HandleBackupListing(1, false)
+	f.HandleBackupListing(1, false, f.now)
 	require.Len(t, f.requireStop(stopEpoch, 2, "s?").UnlistedNodes, 1)
-	f.HandleBackupListing(1, true)
+	f.HandleBackupListing(1, true, f.now)
 	require.Empty(t, f.requireStop(stopEpoch, 3, "s?").UnlistedNodes)
 }
 
