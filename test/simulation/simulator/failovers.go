@@ -16,7 +16,11 @@ const nodeSilenceDuration = 3500 * time.Millisecond
 
 // checkFailovers runs each scenario on a new build of a repaired pool.
 func (d *driver) checkFailovers() {
-	for _, runScenario := range []func(coordinator *member){d.failOverAtPartialStop, d.failOverBesideSilentNodes, d.failOverBeforeMainStarts} {
+	scenarios := []func(coordinator *member){d.failOverAtPartialStop, d.failOverBesideSilentNodes, d.failOverBeforeMainStarts}
+	if *hasGroups {
+		scenarios = append(scenarios, d.failZoneDuringAStop)
+	}
+	for _, runScenario := range scenarios {
 		d.waitForHealthyPool()
 		var coordinator *member
 		d.build = launchBuild(d.pool, func(*pb.BuildStatus) {})

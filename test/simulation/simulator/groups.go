@@ -12,6 +12,7 @@ import (
 
 const (
 	groupZoneCount = 3
+	groupCutName   = "cut off with its group"
 	// maxGroupSpread exceeds the time to detect and repair a failure, so that later members of a group fail during that repair.
 	maxGroupSpread = 6 * time.Second
 )
@@ -32,7 +33,7 @@ func (p *pool) drawGroup(node, coordinator *member) []*member {
 }
 
 func drawGroupFailure(group []*member) (faultKind, time.Duration) {
-	cutOff := faultKind{"cut off with its group", func(f *fault) { f.isolateGroup(group) }}
+	cutOff := faultKind{groupCutName, func(f *fault) { f.isolateGroup(group) }}
 	kind := drawElement([]faultKind{findFailure("kill"), findFailure("power loss"), findFailure("pause"), findFailure("empty disk"), cutOff})
 	if rand.N(6) == 0 {
 		return kind, lastingFailureDuration
@@ -43,7 +44,8 @@ func drawGroupFailure(group []*member) (faultKind, time.Duration) {
 // failGroup returns once the faults of all members have ended.
 func (d *driver) failGroup(planned plannedFault) {
 	var spread time.Duration
-	if rand.N(3) == 0 {
+	// A node that is cut off first would still reach the client through its zone's coordinator.
+	if rand.N(3) == 0 && planned.kind.name != groupCutName {
 		spread = rand.N(maxGroupSpread)
 	}
 	endTime := time.Now().Add(spread + planned.duration)
@@ -61,6 +63,35 @@ func (d *driver) failGroup(planned plannedFault) {
 		faults.Go(func() { d.runFault(planned.kind, planned.group[index], time.Until(endTime)) })
 	}
 	faults.Wait()
+}
+
+// failZoneDuringAStop cuts the power of one node of the coordinator's zone, then of the coordinator, and then of the other
+// members, so that each new failure falls into the recovery from the last. Their threads must still be listed in time.
+func (d *driver) failZoneDuringAStop(coordinator *member) {
+	const interval = 1800 * time.Millisecond
+	b, nodes := d.build, slices.DeleteFunc(slices.Clone(d.pool.nodes), func(m *member) bool { return m.zone != coordinator.zone })
+	index := -1
+	for b.startBuild(); index < 0; {
+		if b.resumeBuild(); b.hasEnded() {
+			return
+		}
+		b.waitUntil(time.Duration(b.workload.roundMs)*time.Millisecond, b.isStopped)
+		if b.pauseBuild(); b.isStopped() {
+			for _, thread := range b.stop.stoppedThreads {
+				index = max(index, slices.Index(nodes, d.pool.findMember(string(thread.Node))))
+			}
+		}
+	}
+	nodes[0], nodes[index] = nodes[index], nodes[0]
+	counts["check: zone fails during a stop"]++
+	time.Sleep(logRepairDuration)
+	endTime := time.Now().Add(2 * maxFailureDuration)
+	extendTime(&d.pool.groupRepairTime, endTime.Add(hangTimeout))
+	for _, m := range slices.Insert(nodes, 1, coordinator) {
+		d.activeFaults.Go(func() { d.runFault(findFailure("power loss"), m, time.Until(endTime)) })
+		time.Sleep(interval)
+	}
+	d.activeFaults.Wait()
 }
 
 // recordPairLosses notes the artifacts that both nodes of pair have, and no other.
