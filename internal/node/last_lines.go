@@ -12,7 +12,7 @@ import (
 )
 
 // answerLastLinesRequest sends the unsaved log lines of a shard, from its state if this node has that, and otherwise from its backup.
-// For a request with ListsThreads it sends the threads in its backup instead.
+// For a request with ListsThreads it sends the threads and the lines in its backup.
 func (n *node) answerLastLinesRequest(session *membership.Session, frame *pb.ControllerFrame) {
 	record := frame.GetLastLinesRequest().Shard
 	id, answer := ids.Shard(record.Id), &pb.LastLines{Shard: record.Id}
@@ -31,7 +31,8 @@ func (n *node) answerLastLinesRequest(session *membership.Session, frame *pb.Con
 		image, entries, err := n.logs.ReadCopy(eventlog.ID{Build: frame.Build, Shard: record.Id, Generation: record.Active.Generation}, backups[index])
 		if err == nil && answer.Threads != nil {
 			err = shard.DecodeThreadList(answer.Threads, image, entries)
-		} else if err == nil {
+		}
+		if err == nil {
 			answer.Lines, err = shard.DecodeUnsavedLines(id, image, entries)
 		}
 		if err == nil {

@@ -101,6 +101,7 @@ type Coordinator struct {
 	fencedNodes map[ids.Node]bool
 	// threadListRequests has an entry for each backup that was asked for the threads of a shard, which is true once it has sent them.
 	threadListRequests map[threadListRequest]bool
+	backupLines        map[threadListRequest][]*pb.LogLine
 	backupListings     snapshot.BackupListings
 	// leaseRequests, readyGenerations and recoveryErrors are the inputs of the next placement round.
 	leaseRequests    []leaseRequest

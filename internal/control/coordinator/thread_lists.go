@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"allstop/internal/base/ids"
@@ -51,7 +52,33 @@ func (c *Coordinator) applyThreadList(node ids.Node, answer *pb.LastLines) {
 	}
 	c.threadListRequests[request] = true
 	c.backupListings.ApplyListing(c.threads, answer.Threads, eventlog.GetWriteQuorum(len(active.Backups)))
+	hasAllLines := c.admitBackupLines(request, answer.Lines)
 	c.debug.HandleBackupListing(ids.Shard(answer.Shard), hasReadQuorum(active.Backups, func(backup *pb.Peer) bool {
 		return !c.threadListRequests[threadListRequest{answer.Shard, active.Generation, backup.Name}]
-	}), time.Now())
+	}), hasAllLines, time.Now())
+}
+
+// admitBackupLines adds the lines that a write quorum of the backups has sent, which are committed and which the predecessor's
+// stop may have shown. It reports whether no backup has sent further ones, which only a recovery can decide on.
+func (c *Coordinator) admitBackupLines(request threadListRequest, lines []*pb.LogLine) bool {
+	if c.backupLines == nil {
+		c.backupLines = map[threadListRequest][]*pb.LogLine{}
+	}
+	c.backupLines[request] = lines
+	active := c.shards[request.shard].Active
+	var lastSequences []uint64
+	for _, backup := range active.Backups {
+		lastSequence := uint64(0)
+		if sent := c.backupLines[threadListRequest{request.shard, request.generation, backup.Name}]; len(sent) > 0 {
+			lastSequence = sent[len(sent)-1].Sequence
+		}
+		lastSequences = append(lastSequences, lastSequence)
+	}
+	slices.Sort(lastSequences)
+	committedSequence := lastSequences[len(lastSequences)-eventlog.GetWriteQuorum(len(lastSequences))]
+	// A line reaches its quorum with this answer, which therefore has it.
+	if committed := slices.DeleteFunc(slices.Clone(lines), func(line *pb.LogLine) bool { return line.Sequence > committedSequence }); len(committed) > 0 {
+		c.appendLines(c.debug.AdmitLines(c.log.receiveLines(committed)))
+	}
+	return slices.Max(lastSequences) <= c.log.receivedCounts[request.shard]
 }

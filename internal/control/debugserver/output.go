@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"allstop/internal/base/ids"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
 	"allstop/internal/net/transport"
@@ -57,11 +56,6 @@ func (s *Server) HasHeldLines() bool { return len(s.output.heldLines) > 0 }
 
 func (o *heldOutput) isPublished(line *pb.LogLine) bool {
 	return line.Sequence <= o.publishedLineCounts[line.Shard]
-}
-
-// hasInheritedLines reports whether the saved log has the lines of shard up to which an earlier term froze it.
-func (o *heldOutput) hasInheritedLines(shard ids.Shard) bool {
-	return o.publishedLineCounts[uint32(shard)] >= o.inheritedLineCounts[uint32(shard)]
 }
 
 // GetLogpointSize returns the size of the messages of logpoints in the build's log, which has a limit of its own.

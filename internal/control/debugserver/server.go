@@ -120,7 +120,6 @@ func (s *Server) restoreState(state *pb.DebugState) {
 	s.Coordinator = epoch.NewCoordinator(epoch.Config{
 		Build: record.Id, Term: record.Term, EpochLimit: s.saver.epochLimit, State: state.Epoch,
 		Breakpoints: s.mergeBreakpoints(), MaxStopDuration: s.config.MaxStopDuration, Threads: s.threads, TimestampOrigin: monotonic.GetOrigin(),
-		HasShownLines: s.output.hasInheritedLines,
 	}, time.Now())
 }
 

@@ -78,8 +78,6 @@ type Config struct {
 	Breakpoints *pb.BreakpointSet
 	// MaxStopDuration is the time after which a stop expires; 0 for no limit.
 	MaxStopDuration time.Duration
-	// HasShownLines reports whether the log has all lines of shard that the saved stop has shown.
-	HasShownLines func(shard ids.Shard) bool
 	// Threads is only read, to display the threads of a shard without a report.
 	Threads *snapshot.ThreadTable
 	// TimestampOrigin is the time from which Directive.SendTimeNs counts.
@@ -120,6 +118,8 @@ type Coordinator struct {
 	listingDeadline time.Time
 	// backupListedShards holds the unlisted shards whose threads the thread table has from all their backups.
 	backupListedShards map[ids.Shard]bool
+	// backupLoggedShards holds those of them whose committed log lines have all come from their backups too.
+	backupLoggedShards map[ids.Shard]bool
 	// consumedHits outlives membership, since a node keeps its hits if it leaves and returns.
 	consumedHits map[nodeIncarnation]uint64
 	// shownHits holds the first id of each thread's last hit in an epoch that has ended.
@@ -148,7 +148,7 @@ func NewCoordinator(config Config, now time.Time) *Coordinator {
 	c := &Coordinator{
 		config: config, phase: PhaseRunning, breakpoints: config.Breakpoints,
 		consumedHits: map[nodeIncarnation]uint64{}, shownHits: maps.Collect(maps.All(state.ShownHitIds)),
-		unlistedShards: map[ids.Shard]nodeIncarnation{}, backupListedShards: map[ids.Shard]bool{}, listingDeadline: now.Add(ListingTimeout),
+		unlistedShards: map[ids.Shard]nodeIncarnation{}, backupListedShards: map[ids.Shard]bool{}, backupLoggedShards: map[ids.Shard]bool{}, listingDeadline: now.Add(ListingTimeout),
 		started: state.Started, heldBy: state.HeldBy,
 		nextEpoch: config.EpochLimit + 1, epochLimit: config.EpochLimit,
 		endedEpoch: state.ResumedEpoch, resumedEpoch: state.ResumedEpoch,

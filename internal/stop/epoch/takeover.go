@@ -83,12 +83,12 @@ func (c *Coordinator) LacksThreadList(shard ids.Shard) bool {
 	return isUnlisted && !c.backupListedShards[shard]
 }
 
-// awaitsShardState reports whether the open stop needs the state of a shard of an earlier term. Debuggers show a saved stop until its
-// successor replaces it, so that waits for no failed node whose threads and lines it knows: more nodes may fail during each recovery.
+// awaitsShardState reports whether the open stop needs the state of a shard of an earlier term. Debuggers show the predecessor's stop
+// until this one replaces it, so it waits for no failed node whose threads and lines it knows: more nodes may fail during each recovery.
 func (c *Coordinator) awaitsShardState() bool {
 	for shard, owner := range c.unlistedShards {
 		m := c.membersByName[owner.name]
-		if m != nil && m.nodeIncarnation == owner && m.isAlive() || !c.stop.continuesRecord || c.LacksThreadList(shard) || !c.config.HasShownLines(shard) {
+		if m != nil && m.nodeIncarnation == owner && m.isAlive() || !c.backupLoggedShards[shard] {
 			return true
 		}
 	}
@@ -96,8 +96,9 @@ func (c *Coordinator) awaitsShardState() bool {
 }
 
 // HandleBackupListing notes that the thread table has the threads of shard from another backup, and if isComplete, from all.
-func (c *Coordinator) HandleBackupListing(shard ids.Shard, isComplete bool, now time.Time) {
-	c.backupListedShards[shard] = isComplete
+// hasAllLines means that the log also has every committed line of shard.
+func (c *Coordinator) HandleBackupListing(shard ids.Shard, isComplete, hasAllLines bool, now time.Time) {
+	c.backupListedShards[shard], c.backupLoggedShards[shard] = isComplete, isComplete && hasAllLines
 	c.publishIfReady(now)
 	c.reviseSilentShards()
 }

@@ -69,10 +69,9 @@ func TestSuccessorListsThreadsOfNodeThatFailedWithPredecessor(t *testing.T) {
 	}
 }
 
-func TestSavedStopWaitsForNoFailedNodeWhoseThreadsAndLinesAreKnown(t *testing.T) {
+func TestSuccessorWaitsForNoFailedNodeWhoseThreadsAndLinesAreKnown(t *testing.T) {
 	for _, test := range []struct{ isSilent, hasLines, isListed bool }{{true, true, true}, {false, true, true}, {true, false, true}, {true, true, false}} {
 		f := newFixture(t, 2)
-		f.config.HasShownLines = func(ids.Shard) bool { return test.hasLines }
 		f.pauseBuild()
 		f.confirmNodes(0, 1)
 		if f.silentShards[1] = true; test.isSilent {
@@ -83,7 +82,7 @@ func TestSavedStopWaitsForNoFailedNodeWhoseThreadsAndLinesAreKnown(t *testing.T)
 		f.confirmNodes(0)
 		f.advanceTime(epoch.StopTimeout)
 		f.config.Threads.PlaceThread(&pb.ThreadInfo{Id: 2}, 1)
-		f.HandleBackupListing(1, test.isListed, f.now)
+		f.HandleBackupListing(1, test.isListed, test.hasLines, f.now)
 		require.Equal(t, test.isSilent && test.hasLines && test.isListed, f.GetRevision() != nil, "%+v", test)
 	}
 }
@@ -143,9 +142,9 @@ func TestThreadsFromOneBackupAreListedWhileAnotherIsSilent(t *testing.T) {
 	stopEpoch := f.GetRevision().Snapshot.Epoch
 
 	f.config.Threads.PlaceThread(&pb.ThreadInfo{Id: 2}, 1)
-	f.HandleBackupListing(1, false, f.now)
+	f.HandleBackupListing(1, false, false, f.now)
 	require.Len(t, f.requireStop(stopEpoch, 2, "s?").UnlistedNodes, 1)
-	f.HandleBackupListing(1, true, f.now)
+	f.HandleBackupListing(1, true, false, f.now)
 	require.Empty(t, f.requireStop(stopEpoch, 3, "s?").UnlistedNodes)
 }
 
