@@ -38,7 +38,3 @@ Committing on both of two backups would also survive two nodes. It was rejected 
 - One copy can now end with records that never commit. Threads that only a backup lists are therefore provisional (`snapshot.BackupListings`).
 - The simulation found an older bug: a node kept the hit of a thread whose shard had left, and showed it again when the shard returned. Such a hit is now withdrawn.
 
-## Not done yet
-
-Artifacts, saved logs and workspaces are still only known to survive one failure, and their placement ignores spot nodes. The fault suite and the simulation fail one node at a time;
-`TestBuildSurvivesAGroupFailure` kills groups of real processes.
