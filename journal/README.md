@@ -190,6 +190,7 @@ These describe designs that have been replaced. Their measurements explain why.
 | [exclusion](exclusion.md) | Exclusion: two rules in place of searches and scanners |
 | [frozen-log-and-two-clocks](frozen-log-and-two-clocks.md) | A frozen log, two clocks and one budget for a stop |
 | [handover](handover.md) | Threads leave a live node without a gap |
+| [group-failures](group-failures.md) | Copies that survive two nodes, a zone or all spot nodes |
 | [log-quorums](log-quorums.md) | Where event logs live |
 | [native-breakpoints](native-breakpoints.md) | Breakpoints in native code |
 | [forced-sigtrap](forced-sigtrap.md) | Traps that keep a program's mask and handler of `SIGTRAP` |

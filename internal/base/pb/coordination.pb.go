@@ -727,7 +727,7 @@ func (*ControllerFrame_EndedThreads) isControllerFrame_Kind() {}
 type LastLinesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard *Shard                 `protobuf:"bytes,1,opt,name=shard" json:"shard,omitempty"`
-	// Asks a backup for the threads of the shard instead of its lines.
+	// Asks a backup for the threads of the shard beside its lines.
 	ListsThreads  bool `protobuf:"varint,2,opt,name=lists_threads,json=listsThreads" json:"lists_threads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
