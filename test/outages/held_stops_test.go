@@ -121,11 +121,20 @@ func startWorkload(t *testing.T, cluster *harness.Cluster, w *workload) (client 
 // holdWithPause also follows the build with wait and logs.
 func holdWithPause(t *testing.T, cluster *harness.Cluster, w *workload) heldStop {
 	client, build := startWorkload(t, cluster, w)
-	processes := []*process{client, startProcess(t, cluster, "wait", build), startProcess(t, cluster, "logs", build, "--follow")}
+	processes := []*process{client, startProcess(t, cluster, "wait", build)}
+	// Only a line shows that logs has connected, and a test build has none.
+	if w.arguments[0] != "test" {
+		processes = append(processes, startProcess(t, cluster, "logs", build, "--follow"))
+		processes[2].waitForOutput("begun")
+	}
+	var pids []int
+	for _, p := range processes {
+		pids = append(pids, listClientProcesses(t, p.command.Process.Pid)...)
+	}
 	snapshot := cluster.PauseBuild(build)
 	processes[1].waitForOutput("stopped")
 	return heldStop{
-		pids: append(listClientProcesses(t, client.command.Process.Pid), processes[1].command.Process.Pid, processes[2].command.Process.Pid),
+		pids: pids,
 		requireNotice: func(pattern string) {
 			for _, p := range processes {
 				p.waitForOutput(pattern)

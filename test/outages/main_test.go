@@ -183,7 +183,7 @@ type workload struct {
 
 var localScripts = map[string]string{
 	"local.sh":    "echo >>starts; until [ -e ../open ]; do sleep 0.1; done; echo local >local",
-	"ready.sh":    "until [ -e starts ]; do sleep 0.1; done; touch ready",
+	"ready.sh":    "until [ -e starts ]; do sleep 0.1; done; touch ready; echo begun",
 	"target.tool": `echo "target$IS_CLIENT" >target`,
 }
 

@@ -338,8 +338,12 @@ func (s *Session) abortBuild(ctx context.Context) {
 		}
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), killTimeout)
 		defer cancel()
-		if status, err := client.KillOwnBuild(ctx, s.pool, s.id); err == nil {
-			s.Status = status
+		if ended, err := client.KillOwnBuild(ctx, s.pool, s.id); err == nil {
+			s.Status = ended
+		} else if status.Code(s.agent.Err()) == codes.FailedPrecondition {
+			// The pool has told the agent that it has cancelled the build. After a sleep, the other connections can still be dead.
+			s.Status = proto.CloneOf(s.Status)
+			s.Status.State = pb.BuildState_BUILD_STATE_CANCELLED
 		}
 	})
 }
