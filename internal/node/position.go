@@ -41,8 +41,9 @@ func (t *thread) recordPositionIn(activity pb.Activity) {
 
 // recordPosition makes a replay of t end at its present safe point, if it is at one. A hit that the log lacks must be repeated instead.
 func (t *thread) recordPosition() {
-	if t.task.GetStatus() != scheduler.Active && !t.isInterrupted() && (t.hit == nil || !t.isHitUnrecorded) {
+	if !t.isPositionRecorded && t.task.GetStatus() != scheduler.Active && !t.isInterrupted() && (t.hit == nil || !t.isHitUnrecorded) {
 		t.recordPositionIn(t.activity)
+		t.isPositionRecorded = true
 	}
 }
 

@@ -69,6 +69,8 @@ type thread struct {
 	lastTimeReadingNs int64
 	// frames caches the stack until the thread runs again.
 	frames []uint32
+	// isPositionRecorded is set from recordPosition until the thread runs again.
+	isPositionRecorded bool
 	// queryCount is the number of debugger queries that keep the thread from running. queryMutex serializes them.
 	queryCount int
 	queryMutex sync.Mutex

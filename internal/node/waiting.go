@@ -143,7 +143,7 @@ func (t *thread) waitUntil(activity pb.Activity, awaited condition) error {
 		default:
 			t.leavePosition()
 			t.beginStep()
-			t.frames = t.frames[:0]
+			t.frames, t.isPositionRecorded = t.frames[:0], false
 			return nil
 		}
 	}
