@@ -41,10 +41,21 @@ func (t *thread) recordPositionIn(activity pb.Activity) {
 
 // recordPosition makes a replay of t end at its present safe point, if it is at one. A hit that the log lacks must be repeated instead.
 func (t *thread) recordPosition() {
-	if !t.isPositionRecorded && t.task.GetStatus() != scheduler.Active && !t.isInterrupted() && (t.hit == nil || !t.isHitUnrecorded) {
+	switch {
+	case t.isAtLoggedPosition():
+		if t.build.replays.setAwaited(t, false); mayCompleteStatement(t.image) {
+			record := &pb.PositionRecord{Position: t.image.Position, Wait: &pb.ThreadWait{Activity: pb.Activity_ACTIVITY_CODE}}
+			t.host.applyEffects(t.host.shard.RecordPosition(t.id, record))
+		}
+	case !t.isPositionRecorded && t.task.GetStatus() != scheduler.Active && (t.hit == nil || !t.isHitUnrecorded):
 		t.recordPositionIn(t.activity)
 		t.isPositionRecorded = true
 	}
+}
+
+// mayCompleteStatement reports whether a replay may go on to the next statement, because only a call has logged the position of thread.
+func mayCompleteStatement(thread *pb.ThreadImage) bool {
+	return thread.Position.Kind == pb.ExecutionPoint_KIND_RESULT && thread.Wait == nil
 }
 
 // recordPositions makes a recovery during this stop show the same stacks.

@@ -30,7 +30,7 @@ func (t *thread) beginAttemptState() {
 		return
 	}
 	t.setState(stateCatchingUp)
-	t.build.replays.setAwaited(t, t.image.Position.Kind == pb.ExecutionPoint_KIND_RESULT)
+	t.build.replays.setAwaited(t, mayCompleteStatement(t.image))
 }
 
 // beginReplay prepares the thread's new interpreter.

@@ -21,7 +21,7 @@ const (
 
 // catchUpState is the part of a thread that replaySet manages. It outlasts a discarded replay.
 type catchUpState struct {
-	// isAwaited is set in stateCatchingUp at a position of KIND_RESULT, until a report has shown that.
+	// isAwaited is set in stateCatchingUp if mayCompleteStatement, until a report has shown the position.
 	isAwaited bool
 	// isDiscarded is set from the abortion of a replay for its memory until its interpreter has returned.
 	isDiscarded bool
