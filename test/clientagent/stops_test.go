@@ -3,6 +3,7 @@
 package clientagent_test
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -54,7 +55,9 @@ func TestStopSurvivesFailover(t *testing.T) {
 
 func TestSuspendedClientCostsAPartialStop(t *testing.T) {
 	t.Parallel()
-	b := startBuild(t, harness.BorrowCluster(t), tickProgram, nil)
+	// A fork would wait for the client, which is its tracer.
+	script := strings.Replace(tickScript, "sleep 0.01", "count=0; while [ $((count += 1)) -lt 3000 ]; do :; done", 1)
+	b := startBuild(t, harness.BorrowCluster(t), tickProgram, map[string]string{"tick": script})
 	b.waitForTicks()
 	b.signalClient(syscall.SIGSTOP)
 	b.runOnBuild("pause")

@@ -9,39 +9,50 @@ import (
 	"allstop/internal/client/clientagent"
 )
 
-// gateCheckInterval bounds the part of a stop that a BuildClock counts.
-const gateCheckInterval = 50 * time.Millisecond
+const (
+	// gateCheckInterval bounds the part of a stop that a BuildClock counts.
+	gateCheckInterval = 50 * time.Millisecond
+	// maxCheckGap bounds the part of a suspension of this process that it counts. Local commands wait for their tracer meanwhile.
+	maxCheckGap = 500 * time.Millisecond
+)
 
-// BuildClock is the time since the start of a build, less its stops. It is safe for concurrent use.
+// BuildClock is the time since the start of a build, less its stops and the suspensions of this process. It is safe for concurrent use.
 type BuildClock struct {
 	mutex sync.Mutex
-	// waitTime is zero unless monitorGate is waiting for the gate.
-	origin, waitTime time.Time
+	// reading is that at checkTime. isWaiting is set while monitorGate waits for the gate.
+	reading   time.Duration
+	checkTime time.Time
+	isWaiting bool
 }
 
-func newBuildClock() *BuildClock { return &BuildClock{origin: time.Now()} }
+func newBuildClock() *BuildClock { return &BuildClock{checkTime: time.Now()} }
 
 // ReadTime returns the time for which the build has been running.
 func (c *BuildClock) ReadTime() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.waitTime.IsZero() {
-		return c.waitTime.Sub(c.origin)
+	return c.readTimeLocked()
+}
+
+func (c *BuildClock) readTimeLocked() time.Duration {
+	if c.isWaiting {
+		return c.reading
 	}
-	return time.Since(c.origin)
+	return c.reading + min(time.Since(c.checkTime), maxCheckGap)
+}
+
+func (c *BuildClock) setWaiting(isWaiting bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.reading = c.readTimeLocked()
+	c.checkTime, c.isWaiting = time.Now(), isWaiting
 }
 
 // monitorGate returns when ctx ends.
 func (c *BuildClock) monitorGate(ctx context.Context, agent *clientagent.Agent) {
 	for err := error(nil); err == nil && wakeup.SleepFor(ctx, gateCheckInterval); {
-		c.mutex.Lock()
-		c.waitTime = time.Now()
-		c.mutex.Unlock()
-		err = agent.RunEffect(ctx, func() {
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			c.origin, c.waitTime = c.origin.Add(time.Since(c.waitTime)), time.Time{}
-		})
+		c.setWaiting(true)
+		err = agent.RunEffect(ctx, func() { c.setWaiting(false) })
 	}
 }
 
