@@ -30,7 +30,6 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | An edge costs the daemons more CPU time than its target. No one part is worth a redesign. | [recording-cost](recording-cost.md#an-empty-edge-missed), [user-files](user-files.md#cpu-time-of-an-edge) |
 | A build from a warm cache is about as fast as with `ccache`, and the target is twice as fast. That needs lookups without threads, and a faster start of a build. | [shared-cache](shared-cache.md#the-cost-of-a-hit) |
 | A small rebuild runs on the client without asking the cache, even after a switch of branches. | [ninja-pool](ninja-pool.md#where-an-edge-ends-first) |
-| A crash of a command on the client has a stack only with `ulimit -c`, or after a restart. Of two crashes at once, one lacked it in three of four runs, probably because both wrote one core file. | [local-crashes](local-crashes.md) |
 | Without a cgroup, a local process that `sudo` has started cannot be frozen, so the stop stays partial. | [in-place-commands](in-place-commands.md#left-open) |
 | A process that its own command traces can get `EINTR` from the recording. ARM64 is untested. | [transparent-recording](transparent-recording.md#left-open) |
 | Stops are partial while the threads of a failed node replay, which takes longer with a long history. | [slow-nodes](slow-nodes.md#not-built) |
@@ -193,6 +192,7 @@ These describe designs that have been replaced. Their measurements explain why.
 | [group-failures](group-failures.md) | Copies that survive two nodes, a zone or all spot nodes |
 | [log-quorums](log-quorums.md) | Where event logs live |
 | [native-breakpoints](native-breakpoints.md) | Breakpoints in native code |
+| [first-failure](first-failure.md) | Stops at crashes, core files without a second run, and repeated tests |
 | [forced-sigtrap](forced-sigtrap.md) | Traps that keep a program's mask and handler of `SIGTRAP` |
 | [native-steps](native-steps.md) | Steps and logpoints in native code, and hits that come together |
 | [output-backups](output-backups.md) | A command returns once its outputs have a backup |

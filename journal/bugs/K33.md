@@ -17,3 +17,5 @@ An independent model checked the earlier claim that no fix exists, and found tha
 - **`sudo`.** The kernel refuses the user's signals and `ptrace` for a process of root. The freezer of a delegated cgroup needs neither, and was not tested.
 
 **Test** `TestLocalCrashUnderTimeoutHasStack` in `test/native`, as an expected failure.
+
+Crashes under `timeout` or beside each other now have stacks ([first-failure](../first-failure.md)). Only the freeze of `sudo` remains open.
