@@ -15,7 +15,7 @@ import (
 	"allstop/internal/stop/snapshot"
 )
 
-// A build that fails or is cancelled keeps one last stop. Each node closes its gate and stores its own part, as a report with the recordings
+// A build that fails, is cancelled or has survived a crash keeps one last stop. Each node closes its gate and stores its own part, as a report with the recordings
 // of its threads. The coordinator only lists the parts, and whoever opens the cut merges them (package dump).
 
 const (
@@ -28,7 +28,7 @@ const (
 // requestMissingCutPart must follow the start of a connection to the member called name, because
 // the request or the part may have been lost with the previous connection.
 func (c *Coordinator) requestMissingCutPart(name ids.Node, m *member) {
-	if c.pendingEnd != nil && c.pendingEnd.State != pb.BuildState_BUILD_STATE_SUCCEEDED && m.cut == nil {
+	if c.pendingEnd != nil && c.needsCut() && m.cut == nil {
 		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_TakeCut{TakeCut: true}}, name)
 	}
 }
