@@ -1,6 +1,6 @@
 /*
  * One shard's event log across generations: sealing, recovery and backup replacement.
- * It follows internal/node/shardlog.go, internal/control/coordinator/planner.go and internal/store/eventlog.
+ * It follows internal/node/shardlog.go and joint_log.go, internal/control/coordinator/planner.go and internal/store/eventlog.
  *
  * The planner may start a generation on any node at any time, which covers every right or wrong
  * failure detection. Any step may be delayed for ever, which covers crashes, pauses and partitions. A
@@ -32,6 +32,7 @@ typedef Generation {
 typedef Host {
 	byte seenGeneration;
 	byte generation;	/* 0 if the node does not have the shard */
+	byte previous;		/* the generation of shardHost.previousLog, or 0 */
 	byte source;		/* the generation being recovered, or 0 */
 	byte firstSlot, sealedCount, longest;
 	byte obsoleteLogs;
@@ -85,6 +86,7 @@ inline closeHost() {
 	:: else
 	fi;
 	host.generation = 0;
+	host.previous = 0;
 	host.source = 0;
 	host.firstSlot = 0;
 	host.sealedCount = 0;
@@ -136,6 +138,7 @@ inline applyShard() {
 		:: logs[knownCurrent].owner == node && IS_MEMORY_COMPLETE ->
 			host.obsoleteLogs = host.obsoleteLogs | BIT(host.generation);
 			index = ownLog.stream;
+			host.previous = (knownActive == host.generation || knownActive == host.previous -> knownActive : 0);
 			host.generation = knownCurrent;
 			openLog(index)
 		:: else -> closeHost()
@@ -175,6 +178,7 @@ inline applyShard() {
 	if
 	:: host.generation != 0 && host.source == 0 && !host.isActive && knownActive == knownCurrent ->
 		host.isActive = true;
+		host.previous = 0;
 		host.isRunning = true;
 		dropObsoleteLogs()
 	:: else
@@ -224,6 +228,13 @@ inline restoreShard() {
 #define RELEASABLE (ownLog.snapshot | GET_QUORUM(host.generation, content))
 #endif
 
+#define PREVIOUSLY_COMMITTED (logs[host.previous].snapshot | GET_QUORUM(host.previous, content))
+#ifdef COMMIT_ON_PREVIOUS_LOG_ALONE
+#define JOINTLY_RELEASABLE PREVIOUSLY_COMMITTED
+#else
+#define JOINTLY_RELEASABLE (PREVIOUSLY_COMMITTED & RELEASABLE)
+#endif
+
 #ifdef TRUST_STALE_RECOVERY_ERROR
 #define FAILS_BUILD true
 #else
@@ -253,9 +264,11 @@ end:
 	:: d_step {
 		host.isRunning && recordCount < RECORDS ->
 		ownLog.stream = ownLog.stream | BIT(recordCount);
+		logs[host.previous].stream = (host.previous != 0 -> ownLog.stream : 0);
 		recordCount++
 	}
 	:: d_step { MAY_RELEASE && !IS_SUBSET(RELEASABLE, released) -> released = released | RELEASABLE }
+	:: d_step { host.previous != 0 && !IS_SUBSET(JOINTLY_RELEASABLE, released) -> released = released | JOINTLY_RELEASABLE }
 	:: d_step { host.source != 0 && host.sealedCount < REQUIRED_SEAL_COUNT -> sealCopy() }
 #ifdef RESTARTED_BACKUP_ANSWERS
 	:: d_step { host.source != 0 && host.sealedCount == 0 -> host.sealedCount++ }

@@ -34,8 +34,10 @@ type shardHost struct {
 	shard         *shard.Shard
 	writer        logWriter
 	configuration *pb.LogConfiguration
-	obsoleteLogs  []*pb.LogConfiguration
-	recoveryError string
+	// log is that of configuration. writer also writes to previousLog, unless that is nil.
+	log, previousLog *hostedLog
+	obsoleteLogs     []*pb.LogConfiguration
+	recoveryError    string
 	// isReady and isActive describe the present log. isRunning is set from the first activation on.
 	isReady, isActive, isRunning bool
 	// isRelocated is set if the shard has had another host, whose node may have been larger.

@@ -54,10 +54,7 @@ func (h *shardHost) getLogID(configuration *pb.LogConfiguration) eventlog.ID {
 }
 
 func (h *shardHost) openLog(configuration *pb.LogConfiguration, image []byte) {
-	if h.writer != nil {
-		h.writer.Close()
-		h.obsoleteLogs = append(h.obsoleteLogs, h.configuration)
-	}
+	log := &hostedLog{configuration: configuration, imageIndex: h.shard.GetImageIndex()}
 	h.configuration, h.isReady, h.isActive = configuration, false, false
 	runIfCurrent := func(function func()) {
 		h.runLocked(func() {
@@ -66,13 +63,14 @@ func (h *shardHost) openLog(configuration *pb.LogConfiguration, image []byte) {
 			}
 		})
 	}
-	h.writer = h.set.logs.OpenWriter(eventlog.WriterConfig{
+	log.writer = h.set.logs.OpenWriter(eventlog.WriterConfig{
 		ID: h.getLogID(configuration), Backups: configuration.Backups, Image: image,
 		OnReady:  func() { runIfCurrent(func() { h.isReady = true; h.reportLogState() }) },
-		OnCommit: func(count uint64) { runIfCurrent(func() { h.handleCommit(count) }) },
+		OnCommit: func(count uint64) { h.runLocked(func() { h.handleLogCommit(log, count) }) },
 		// The coordinator may be unable to tell this node that the shard has moved.
 		OnFence: func() { runIfCurrent(func() { h.set.releaseShard(h); h.set.notifyCommit() }) },
 	})
+	h.log, h.writer = log, log.writer
 }
 
 // reportLogState tells the coordinator if the present log is ready to be activated, or never will be.
@@ -84,6 +82,7 @@ func (h *shardHost) reportLogState() {
 
 func (h *shardHost) activateLog() {
 	h.isActive = true
+	h.closePreviousLog()
 	for _, obsolete := range h.obsoleteLogs {
 		h.set.logs.DropLog(h.getLogID(obsolete), obsolete.Backups)
 	}

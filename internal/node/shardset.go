@@ -131,7 +131,7 @@ func (s *shardSet) iterateRunningHosts(yield func(*shardHost) bool) {
 //
 // Every change of owner or backups is a new generation of the event log, in two steps. The owner
 // copies the shard's state to the new backups and reports that it is ready. The coordinator then
-// makes the generation the active one in Raft, and only then does the owner release effects under it.
+// makes the generation the active one in Raft, and only then does the owner release effects under it alone.
 // Recovery reads the active generation, so it sees every released effect.
 func (s *shardSet) applyRecord(record *pb.Shard) {
 	id, current, active := ids.Shard(record.Id), record.Current, record.Active
@@ -147,7 +147,7 @@ func (s *shardSet) applyRecord(record *pb.Shard) {
 	if host != nil && (!isOwner || host.configuration.Generation != current.Generation) {
 		// The state in memory holds every released effect if no other node has had the shard since.
 		if isOwner && host.isRunning && s.self.EqualVT(active.Owner) && active.Generation <= host.configuration.Generation {
-			host.openLog(current, host.shard.SwitchLog())
+			host.replaceLog(record)
 		} else {
 			s.releaseShard(host)
 			host = nil
@@ -250,7 +250,7 @@ func (s *shardSet) resendState() {
 		standby.reportLogState()
 	}
 	for _, host := range s.hosts {
-		if host.reportLogState(); host.isActive {
+		if host.reportLogState(); host.canCommit() {
 			host.applyEffects(host.shard.ResendState())
 		}
 	}

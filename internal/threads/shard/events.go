@@ -99,7 +99,7 @@ func (s *Shard) queueEvents(events *pb.ShardEvents) {
 
 func (s *Shard) sendAfterCommit(events *pb.ShardEvents) {
 	s.queueEvents(events)
-	if s.lastIndex > s.backedUpIndex {
+	if s.lastIndex > min(s.backedUpIndex, s.previousBackedUpIndex) {
 		s.effects.NeedsFlush = true
 	}
 	s.releaseEffects()

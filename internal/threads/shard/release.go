@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"slices"
 
 	"allstop/internal/base/ids"
@@ -30,15 +31,29 @@ func (s *Shard) SetOpen(open bool) Effects {
 	return s.takeEffects()
 }
 
-// SwitchLog starts a new event log and returns the image with which that begins. The shard releases nothing until ActivateLog.
+// SwitchLog starts a new event log and returns the image with which that begins. The shard releases nothing until ActivateLog or BeginJointCommits.
 func (s *Shard) SwitchLog() []byte {
 	s.active, s.imageIndex, s.backedUpIndex = false, s.lastIndex, s.lastIndex
 	return s.EncodeImage()
 }
 
+// GetImageIndex returns the index of the last record in the image with which the present log began.
+func (s *Shard) GetImageIndex() uint64 { return s.imageIndex }
+
 // ActivateLog declares that recovery will read the present event log.
-func (s *Shard) ActivateLog() Effects {
-	s.active = true
+func (s *Shard) ActivateLog() Effects { return s.BeginJointCommits(math.MaxUint64) }
+
+// CommitPreviousRecords raises the argument of BeginJointCommits.
+func (s *Shard) CommitPreviousRecords(index uint64) Effects {
+	s.previousBackedUpIndex = max(s.previousBackedUpIndex, index)
+	s.releaseEffects()
+	return s.takeEffects()
+}
+
+// BeginJointCommits declares that recovery will read either the present log or an earlier one that still gets all records.
+// The backups of that hold the records up to previousIndex.
+func (s *Shard) BeginJointCommits(previousIndex uint64) Effects {
+	s.active, s.previousBackedUpIndex = true, previousIndex
 	s.sendFullState()
 	for id := range s.peers {
 		s.transmitEnvelopes(ids.Shard(id))
@@ -63,7 +78,7 @@ func (s *Shard) releaseEffects() {
 	if !s.active {
 		return
 	}
-	s.committedIndex = s.backedUpIndex
+	s.committedIndex = max(s.committedIndex, min(s.backedUpIndex, s.previousBackedUpIndex))
 	if s.open {
 		s.releaseEnvelopes()
 	}

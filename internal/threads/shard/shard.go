@@ -40,11 +40,13 @@ type Shard struct {
 
 	// open is the gate. A closed shard accepts, acknowledges and releases no envelope.
 	open bool
-	// active is set while recovery would read the present event log, so that its commits count.
+	// active is set while recovery would read the present event log or an earlier one that gets all records, so that commits count.
 	active bool
 	// Records have indexes from 1, across the generations of the event log. The present log began with the image
 	// after imageIndex, and a backup holds it up to backedUpIndex. Recovery would restore the records up to committedIndex.
 	lastIndex, imageIndex, backedUpIndex, committedIndex uint64
+	// previousBackedUpIndex is backedUpIndex for an earlier log that recovery may still read, or the maximum if there is none.
+	previousBackedUpIndex uint64
 	// lastVisibleIndex leaves out the records that have only spans.
 	lastVisibleIndex uint64
 	// changeCount rises whenever the passive state may change. The other two are its values at the last tick and at
