@@ -35,6 +35,8 @@ type departure struct {
 	// isDrained reports whether other nodes have all artifacts of this one.
 	isDrained func() bool
 
+	// hasJoined is set before the node can get any work.
+	hasJoined atomic.Bool
 	// hasGivenUpCommands is set once handovers no longer wait for commands.
 	hasGivenUpCommands atomic.Bool
 	// failedCallCount selects the controller, together with the random incarnation.
@@ -56,7 +58,7 @@ func (d *departure) leavePool(ctx context.Context, timeout time.Duration) {
 }
 
 func (d *departure) waitForHandovers(ctx context.Context) error {
-	if len(d.agent.ListNodes()) == 0 {
+	if !d.hasJoined.Load() {
 		return errors.New("the node has not joined a pool")
 	}
 	request, answerTime := &pb.NodeDeparture{Peer: d.self, Departure: pb.Departure_DEPARTURE_BEGUN}, time.Now()

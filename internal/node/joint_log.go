@@ -14,6 +14,8 @@ type hostedLog struct {
 	writer        logWriter
 	// imageIndex is the shard's last record in the image with which the log began. Its backups hold backedUpCount further ones.
 	imageIndex, backedUpCount uint64
+	// lacksRecords is set once a record of a frozen shard has been left out.
+	lacksRecords bool
 }
 
 func (l *hostedLog) getBackedUpIndex() uint64 { return l.imageIndex + l.backedUpCount }
@@ -47,11 +49,11 @@ func (w jointWriter) Close() {
 	w.present.Close()
 }
 
-// replaceLog gives the running host the current log of record. It keeps the active one, unless that lacks the records of a frozen shard.
+// replaceLog gives the running host the current log of record. It keeps the active one, unless that lacks records.
 func (h *shardHost) replaceLog(record *pb.Shard) {
 	var active *hostedLog
 	for _, log := range []*hostedLog{h.log, h.previousLog} {
-		if log != nil && log.configuration.Generation == record.Active.Generation && !h.handover.isFrozen() {
+		if log != nil && log.configuration.Generation == record.Active.Generation && !log.lacksRecords {
 			active = log
 		} else if log != nil {
 			log.writer.Close()

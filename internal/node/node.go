@@ -221,6 +221,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	group.Go(func() error {
 		// Nothing is served or deleted until the data directory is known to be this pool's.
 		if n.joinPool(ctx, history) {
+			n.departure.hasJoined.Store(true)
 			group.Go(func() error { return n.server.ServeConnections(ctx) })
 			group.Go(func() error { n.agent.MaintainSessions(ctx); return nil })
 			group.Go(func() error { n.artifacts.RunMaintenance(ctx); return nil })

@@ -110,9 +110,11 @@ func (h *shardHost) activateLog() {
 
 // appendRecord leaves a record of a frozen shard uncommitted. Any other end of the handover begins a log whose image has it.
 func (h *shardHost) appendRecord(record *pb.Record) {
-	if !h.handover.isFrozen() {
-		h.writer.AppendEntry(record)
+	if h.handover.isFrozen() {
+		h.log.lacksRecords = true
+		return
 	}
+	h.writer.AppendEntry(record)
 }
 
 func (h *shardHost) handleCommit(count uint64) {

@@ -33,7 +33,7 @@ func TestSimulation(t *testing.T) {
 		for _, key := range []string{
 			"event: stopped, complete=true", "event: stopped, complete=false", "threads moved or recovered", "request: step",
 			"check: pending message", "check: variable", "check: synced artifact", "fault: kill", "builds",
-			"check: counted and logged pass", "check: outcome of a step", "fault: drain", "fault: departure", "check: revision of a handover", "check: stop without a fault",
+			"check: counted and logged pass", "check: outcome of a step", "fault: drain", "fault: departure", "check: revision of a handover", "check: stop beside a departure", "check: stop without a fault",
 			"check: frozen log", "check: timed wait across a stop", "check: failover beside a silent node",
 			"client calls", "fault: client: pause", "check: stop after a suspension of the client",
 		} {

@@ -57,7 +57,8 @@ func (d *driver) planDeparture(failingNode *member, addFault func(faultKind, *me
 	case rand.N(3) == 0:
 		kind = abortedDeparture
 	default:
-		d.pool.isDepartureAlone = true
+		// The links of an earlier failure can stay down for as long again, and then get a node evicted.
+		d.pool.isDepartureAlone = !slices.ContainsFunc(d.pool.nodes, (*member).mayBeFenced)
 	}
 	addFault(kind, target, kernel.DrawDuration(maxFailureDuration))
 	d.repairDuration = logRepairDuration
@@ -79,6 +80,20 @@ func (f *fault) departNode(timeout time.Duration) {
 	f.restartDaemon(m.getDataDirectory(m.runCount))
 }
 
+// checkStopsBesideDepartures requires of a healthy pool whose nodes leave and return, one after another, what checkStopsWithoutFaults does.
+func (d *driver) checkStopsBesideDepartures() {
+	d.pool.isDepartureAlone = true
+	d.activeFaults.Go(func() {
+		for d.pool.isDepartureAlone {
+			d.pool.injectFault(completeDeparture, drawElement(d.pool.nodes), 0)
+			d.pool.waitForMembers()
+		}
+	})
+	d.checkCompleteStops("check: stop beside a departure")
+	d.pool.isDepartureAlone = false
+	d.activeFaults.Wait()
+}
+
 // checkHandover compares revision with previous, which may be nil, while a departure is the only cause for a change of nodes.
 // The client agent has faults of its own, so its threads do not count.
 func (b *build) checkHandover(previous, revision *debugger.Stop) {
@@ -88,6 +103,10 @@ func (b *build) checkHandover(previous, revision *debugger.Stop) {
 	for _, thread := range revision.ListThreads(debugger.Filter{}) {
 		if thread.State == pb.ThreadState_THREAD_STATE_LOST && thread.Node != ids.ClientNode {
 			reportViolation("P3 lost in a handover", "%s on %s is lost, and no node has failed", thread.Name, thread.Node)
+		}
+		if thread.State == pb.ThreadState_THREAD_STATE_UNREACHABLE {
+			// The retransmissions after a short partition can take that long.
+			previous = nil
 		}
 	}
 	if previous == nil || !previous.GetSnapshot().Complete || previous.GetSnapshot().Epoch != revision.GetSnapshot().Epoch {

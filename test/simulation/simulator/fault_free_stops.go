@@ -23,11 +23,16 @@ const (
 // checkStopsWithoutFaults waits for the repair of all faults, and then pauses new builds.
 func (d *driver) checkStopsWithoutFaults() {
 	d.waitForHealthyPool()
-	for counts["check: stop without a fault"] < faultFreeStopCount {
+	d.checkCompleteStops("check: stop without a fault")
+}
+
+// checkCompleteStops pauses new builds until counts[key] has reached faultFreeStopCount.
+func (d *driver) checkCompleteStops(key string) {
+	for counts[key] < faultFreeStopCount {
 		d.build = launchBuild(d.pool, func(*pb.BuildStatus) {})
 		for d.build.startBuild(); !d.build.hasEnded(); d.build.resumeBuild() {
 			if !d.build.waitUntil(kernel.DrawDuration(300*time.Millisecond), d.build.isStopped) {
-				d.build.checkPauseIsComplete()
+				d.build.checkPauseIsComplete(key)
 			}
 		}
 		d.finishBuild()
@@ -35,7 +40,7 @@ func (d *driver) checkStopsWithoutFaults() {
 }
 
 // checkPauseIsComplete stalls the disk of a node during some pauses, which must not delay its report.
-func (b *build) checkPauseIsComplete() {
+func (b *build) checkPauseIsComplete(key string) {
 	requestTime := time.Now()
 	// The kernel cannot freeze a command that waits for its disk.
 	if b.workload.jobCount+b.workload.taskCount == 0 && rand.N(2) == 0 {
@@ -51,7 +56,7 @@ func (b *build) checkPauseIsComplete() {
 	if openTime := time.Unix(0, b.stop.revision.GetSnapshot().Timing.GetOpenUnixNs()); b.computationEndTime.Sub(openTime) > maxAwaitedComputationDuration {
 		return
 	}
-	if counts["check: stop without a fault"]++; b.stop.completionTime.IsZero() {
+	if counts[key]++; b.stop.completionTime.IsZero() {
 		reportViolation("P1 partial stop", "a stop without a fault was not complete when it was announced: %s", describeRevision(b.stop.revision))
 	}
 }

@@ -42,6 +42,7 @@ func main() {
 	}
 	d.finishBuild()
 	d.checkStopsWithoutFaults()
+	d.checkStopsBesideDepartures()
 	d.checkFailovers()
 	exitWithReport("")
 }
