@@ -167,6 +167,8 @@ func (b *build) tryFreeze(host *shardHost) {
 	}
 	frozen := &pb.FrozenShard{Commands: map[uint32]*pb.RecordedCommand{}}
 	for _, t := range host.threads {
+		// A replay that is still under way must end at the position in the image.
+		b.replays.setAwaited(t, false)
 		t.recordHit()
 		t.recordPosition()
 		if command := t.recordCommand(); command != nil {

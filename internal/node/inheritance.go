@@ -21,10 +21,13 @@ func (t *thread) recordCommand() *pb.RecordedCommand {
 	return cmp.Or(t.client.failedCommand, t.build.executor.RecordJob(cmp.Or(t.job, t.failedJob)), t.build.inheritance.commands[t.id])
 }
 
-// inheritCommands keeps the commands of a shard that has been handed over to this node, unless the build is running.
-func (b *build) inheritCommands(frozen *pb.FrozenShard) {
+// inheritStop keeps what a stop may have shown of a shard that has been handed over to host: the positions of its threads, and their commands.
+func (b *build) inheritStop(host *shardHost, frozen *pb.FrozenShard) {
 	if b.gate.GetPhase() == gate.Open {
 		return
+	}
+	for _, t := range host.threads {
+		b.replays.setAwaited(t, false)
 	}
 	if b.inheritance.commands == nil {
 		b.inheritance.commands = map[ids.Thread]*pb.RecordedCommand{}

@@ -93,7 +93,7 @@ func (h *shardHost) activateLog() {
 			h.set.startThread(h, image, true)
 		}
 		if h.inherited != nil {
-			h.set.inheritCommands(h.inherited)
+			h.set.inheritStop(h, h.inherited)
 			h.inherited = nil
 		}
 		if h.set.isMainShard(h.id) {

@@ -34,8 +34,8 @@ type shardServices struct {
 	startThread func(host *shardHost, image *pb.ThreadImage, isRecovered bool)
 	// followHandover applies the record of the handover of host, which is nil if it has none.
 	followHandover func(host *shardHost, record *pb.Handover)
-	// inheritCommands is called when a shard that was handed over starts.
-	inheritCommands func(frozen *pb.FrozenShard)
+	// inheritStop is called when a shard that was handed over starts.
+	inheritStop func(host *shardHost, frozen *pb.FrozenShard)
 	// isStopOrdered reports whether the coordinator's last directive was to stop.
 	isStopOrdered func() bool
 	// notifyCommit is called after a shard has committed records and released their effects.
