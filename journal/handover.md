@@ -17,6 +17,11 @@ At every moment one live node answers for each thread. The owner freezes the sha
 Any other change of the entry ends the handover with a new log for the owner, or with an ordinary recovery. So a crash at any step is one failure like any other. `spec/handover.pml` checks that.
 `SIGTERM` marks the incarnation as draining, and the agent exits once no build uses it and its artifacts have other holders. A lagging node uses `beginHandover` without the wait for commands.
 
+## Backups that leave
+
+A departure replaces the backups of about three times as many shards as it hands over. Each of those released nothing until Raft had activated its new log, so its messages waited, and so did a report that follows a log line.
+The simulation showed that as a partial stop in 6 of 48 seeds, each with about 25 stops beside departures. The owner now writes to both logs meanwhile, and commits what both have (`node/joint_log.go`). After that and the fix for frozen shards that had dropped no record, none of 48 seeds and 1,251 stops had one.
+
 ## Options
 
 | Option | Outcome |
@@ -36,6 +41,8 @@ The runtime cannot know whether a thread will run another large command ([storag
 
 - The first version redirected a handover without a new log for the owner. A frozen owner has dropped records, so its log would have had a gap. Writing the model exposed that, and it is a seeded defect there.
 - A revision compares threads by the index of their node, which can stay the same while the node changes. A handover therefore always publishes one.
+- A node without its first view of the pool exited at once, although it could already have a shard.
+- A replay that ended after the freeze completed its statement, so the owner's report was one line ahead of the image.
 - The fault suite found hits missing from that revision: their breakpoint had been removed during the stop, so the successor's repetition was ignored. Such a hit now stays.
 
 ## Rows

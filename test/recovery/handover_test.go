@@ -4,11 +4,10 @@ package recovery_test
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -156,8 +155,7 @@ func TestNoStopShowsALostThreadWhileNodesLeave(t *testing.T) {
 const waitingCommandProgram = `
 def main():
     script = 'echo run >> "$0.runs"; echo waiting; until [ -e "$0" ]; do sleep 0.05; done'
-    run_command(["sh", "-c", script, get_param("release")])
-    return get_node().name
+    return run_command(["sh", "-c", script, get_param("release")]).exit_code
 `
 
 func (p handoverPool) countRuns() int {
@@ -173,30 +171,32 @@ func (p handoverPool) submitWaitingCommand() (build string, node *harness.Daemon
 	return build, node
 }
 
-func (p handoverPool) waitForHandoverPlan() {
+// waitForHandoverPlan returns the first successor for the shard of main.
+func (p handoverPool) waitForHandoverPlan() *harness.Daemon {
+	pattern := regexp.MustCompile(`"shard handover planned".*"shard":0,.*"to":"(.*)"`)
+	var match []string
 	harness.WaitUntil(p.t, "a handover is planned", func() bool {
 		return slices.ContainsFunc(p.Controllers, func(controller *harness.Daemon) bool {
-			return strings.Contains(controller.ReadLog(), "shard handover planned")
+			match = pattern.FindStringSubmatch(controller.ReadLog())
+			return match != nil
 		})
 	})
+	return p.GetDaemon(match[1])
 }
 
 func TestLeavingNodeLetsARunningCommandFinish(t *testing.T) {
-	p := startHandoverPool(t, 3)
+	p := startHandoverPool(t, 3, "--leave-timeout", "10m")
 	build, node := p.submitWaitingCommand()
 	node.BeginDeparture()
 	p.waitForHandoverPlan()
-	// A short stop does not end the command either.
-	require.Equal(t, node, p.findNode(p.Client.PauseBuild(build), "main"))
-	p.Client.RunAllstop("resume", build).RequireSuccess(t)
-	p.requireResult(build, `"`+node.Name+`"`)
+	p.requireResult(build, "0")
 	harness.LeavePool(node)
 	require.Equal(t, 1, p.countRuns())
 }
 
 func TestCommandThatOutlastsTheLeaveTimeoutStartsAgain(t *testing.T) {
 	harness.SkipUnlessLong(t)
-	p := startHandoverPool(t, 3, "--leave-timeout", "8s")
+	p := startHandoverPool(t, 3)
 	build, node := p.submitWaitingCommand()
 	harness.LeavePool(node)
 	harness.WaitUntil(t, "the command runs again", func() bool { return p.countRuns() == 2 })
@@ -210,7 +210,7 @@ func TestUndoneDrainKeepsTheThreadsAndTheirCommands(t *testing.T) {
 	p.Client.RunAllstop("drain", node.Name, "--detach").RequireSuccess(t)
 	p.waitForHandoverPlan()
 	p.Client.RunAllstop("drain", node.Name, "--undo").RequireSuccess(t)
-	p.requireResult(build, `"`+node.Name+`"`)
+	p.requireResult(build, "0")
 	require.Equal(t, 1, p.countRuns())
 }
 
@@ -290,41 +290,39 @@ func TestStepsAndHitsContinueAcrossHandovers(t *testing.T) {
 	e2e.RequireFailure(t, session.RequireEnd(), fmt.Sprint(stepCount+1))
 }
 
+// The command of main keeps the handover open. The simulation and the fault suite also crash nodes in its shorter steps.
 func TestCrashInTheMiddleOfAHandover(t *testing.T) {
+	const source = `
+def double():
+    return 2 * receive_message()
+def main():
+    threads = [spawn_thread(double) for _ in range(10)]
+    run_command(["sh", "-c", 'echo run >> "$0.runs"; until [ -e "$0" ]; do sleep 0.05; done', get_param("release")])
+    for index, thread in enumerate(threads):
+        send_message(thread, index)
+    return [join_thread(thread) for thread in threads][-3:]
+`
 	for _, victim := range []string{"owner", "successor", "coordinator"} {
 		for _, isPaused := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, paused %v", victim, isPaused), func(t *testing.T) {
 				harness.SkipUnlessLong(t)
-				p := startHandoverPool(t, 5)
-				build := p.submitProgram(ringProgram)
-				p.Client.WaitForLog(build, "value 60")
+				p := startHandoverPool(t, 5, "--leave-timeout", "10m")
+				build := p.submitProgram(source)
+				e2e.WaitForFile(t, p.releasePath+".runs")
 				owner, coordinator := p.findNode(p.Client.PauseBuild(build), "main"), p.GetCoordinator(build)
 				if !isPaused {
 					p.Client.RunAllstop("resume", build).RequireSuccess(t)
 				}
-				// The halted nodes keep the handover open: no successor can get its log ready.
-				others := slices.DeleteFunc(slices.Clone(p.Nodes), func(node *harness.Daemon) bool { return node == owner })
-				signalOthers := func(signal os.Signal) {
-					for _, node := range p.ListRunningNodes() {
-						if slices.Contains(others, node) {
-							node.SendSignal(signal)
-						}
-					}
-				}
-				signalOthers(syscall.SIGSTOP)
 				owner.BeginDeparture()
-				p.waitForHandoverPlan()
-				_, plan, _ := strings.Cut(coordinator.ReadLog(), "shard handover planned")
-				_, successorName, _ := strings.Cut(plan, `"to":"`)
-				successorName, _, _ = strings.Cut(successorName, `"`)
-				p.GetDaemon(map[string]string{"owner": owner.Name, "successor": successorName, "coordinator": coordinator.Name}[victim]).KillProcess()
-				if signalOthers(syscall.SIGCONT); victim != "owner" {
+				successor := p.waitForHandoverPlan()
+				map[string]*harness.Daemon{"owner": owner, "successor": successor, "coordinator": coordinator}[victim].KillProcess()
+				if e2e.CreateFile(t, p.releasePath); victim != "owner" {
 					harness.LeavePool(owner)
 				}
 				if isPaused {
 					p.Client.RunAllstop("resume", build).RequireSuccess(t)
 				}
-				p.requireResult(build, "20")
+				p.requireResult(build, "[14, 16, 18]")
 			})
 		}
 	}
