@@ -71,6 +71,9 @@ A sleep is SIGSTOP for the clients and their watchdogs, a cut network, and a new
 |---|---|
 | 60 s | 19.7 s. The clients still had their stale connections, which gRPC's keepalive gives up after 15 s. |
 | 21 min 0 s | 2.8 s |
+| 61 min 0 s | 3.6 s |
+
+These three runs still had the automatic refresh. At a load average of 450 the test failed once: the starved pool declared its own nodes dead.
 
 Both faults were also repeated for 60 s on 60 nodes that shared eight cores, at a load average of about 240, once each. The sleep was SIGSTOP alone.
 
