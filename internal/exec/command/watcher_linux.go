@@ -122,6 +122,9 @@ func (w *watcher) handleStop(stop tracing.Stop) (isHeld bool) {
 	case event == unix.PTRACE_EVENT_STOP:
 		// Threads cannot inherit PTRACE_O_EXITKILL from the launcher thread, because the supervisor must outlive the agent.
 		_ = unix.PtraceSetOptions(stop.TID, w.getOptions()|unix.PTRACE_O_EXITKILL)
+		if !stop.IsGroupStop() {
+			w.server.UndoInterruption(stop.TID, func() bool { return true })
+		}
 	case event == 0:
 		w.server.UndoInterruption(stop.TID, func() bool {
 			return !kernel.HasSignal(kernel.ReadThreadStatus(stop.TID), "SigCgt:", stop.Status.StopSignal())

@@ -2,6 +2,7 @@ package tracing
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -55,11 +56,12 @@ func (d *RefusalDetector) FindRefusal(stop Stop) error {
 	entry, result := d.entries[stop.TID], call.numberOrResult
 	delete(d.entries, stop.TID)
 	switch errno := unix.Errno(-result); {
+	case slices.Contains(nonStorageCallsByABI[entry.architecture], entry.numberOrResult) && errno != unix.EAGAIN:
 	case errno == unix.EDQUOT, errno == unix.ENFILE, errno == unix.ENOSPC && !entry.writesToDevice(stop.TID):
 		return fmt.Errorf("a system call of the command failed: %w", errno)
 	case errno == unix.EAGAIN && slices.Contains(forkCallsByABI[entry.architecture], entry.numberOrResult) && !d.IsOwnThreadLimit(stop.TID):
 		return fmt.Errorf("the command could not create a process or thread: %w", errno)
-	case result > 0 && entry.isShortWrite(stop.TID, uint64(result)):
+	case result > 0 && entry.isShortWrite(stop.TID, int(result)):
 		return fmt.Errorf("a write of the command ended after %d bytes: %w", result, unix.ENOSPC)
 	}
 	return nil
@@ -94,6 +96,17 @@ var forkCallsByABI = map[uint32][]int64{
 	unix.AUDIT_ARCH_I386: {435, 120, 2, 190}, unix.AUDIT_ARCH_ARM: {435, 120, 2, 190},
 }
 
+// nonStorageCallsByABI lists the calls whose ENOSPC is no shortage, and recurs in every run. The result of sigreturn is any
+// register of the interrupted code. For the others, the processor or the host's configuration has no protection key, debug register or
+// namespace, or a map of the command is full. Node.js calls pkey_alloc at each start. Any call that is not listed counts as refused.
+var nonStorageCallsByABI = map[uint32][]int64{
+	// rt_sigreturn, pkey_alloc, ptrace, perf_event_open, bpf, unshare, clone, clone3, and sigreturn where it exists.
+	unix.AUDIT_ARCH_X86_64:  {15, 330, 101, 298, 321, 272, 56, 435},
+	unix.AUDIT_ARCH_AARCH64: {139, 289, 117, 241, 280, 97, 220, 435},
+	unix.AUDIT_ARCH_I386:    {173, 381, 26, 336, 357, 310, 120, 435, 119},
+	unix.AUDIT_ARCH_ARM:     {173, 395, 26, 364, 386, 337, 120, 435, 119},
+}
+
 func (c *systemCall) getTargetPath(tid int) string {
 	return fmt.Sprintf("/proc/%d/fd/%d", tid, int32(c.arguments[0]))
 }
@@ -105,31 +118,58 @@ func (c *systemCall) writesToDevice(tid int) bool {
 	return err == nil && info.Mode()&os.ModeDevice != 0 && slices.Contains(slices.Concat(calls.plain, calls.vector, calls.sendfile), c.numberOrResult)
 }
 
-// getRequestedSize returns 0 unless c is a write.
-func (c *systemCall) getRequestedSize(tid int) (size uint64) {
+// listBuffers returns the memory that c has asked to write. It returns nil unless c is a write, which must have succeeded.
+func (c *systemCall) listBuffers(tid int) (buffers []unix.RemoteIovec) {
 	calls := writeCallsByABI[c.architecture]
 	if slices.Contains(calls.plain, c.numberOrResult) {
-		return c.arguments[2]
+		return []unix.RemoteIovec{{Base: uintptr(c.arguments[1]), Len: int(c.arguments[2])}}
 	} else if !slices.Contains(calls.vector, c.numberOrResult) {
-		return 0
+		return nil
 	}
 	// The call has succeeded, so it has between 1 and IOV_MAX elements.
 	vector := make([]byte, uint64(uint32(c.arguments[2]))*2*calls.wordSize)
-	local := unix.Iovec{Base: &vector[0]}
-	local.SetLen(len(vector))
-	_, _ = unix.ProcessVMReadv(tid, []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(c.arguments[1]), Len: len(vector)}}, 0) // The thread may have been killed.
+	_, _ = readMemory(tid, uintptr(c.arguments[1]), vector) // The thread may have been killed.
 	for element := range slices.Chunk(vector, int(2*calls.wordSize)) {
-		var length [8]byte
+		var base, length [8]byte
+		copy(base[:], element[:calls.wordSize])
 		copy(length[:], element[calls.wordSize:])
-		size += binary.LittleEndian.Uint64(length[:])
+		buffers = append(buffers, unix.RemoteIovec{Base: uintptr(binary.LittleEndian.Uint64(base[:])), Len: int(binary.LittleEndian.Uint64(length[:]))})
 	}
-	return size
+	return buffers
+}
+
+// maxTransferSize is the kernel's MAX_RW_COUNT.
+var maxTransferSize = 1<<31 - os.Getpagesize()
+
+// findUnwrittenBuffer returns the rest of the first buffer that a write of writtenSize bytes has not completed. Its Len is 0 if there is none.
+func findUnwrittenBuffer(buffers []unix.RemoteIovec, writtenSize int) unix.RemoteIovec {
+	offset := writtenSize
+	for _, buffer := range buffers {
+		if offset < buffer.Len {
+			return unix.RemoteIovec{Base: buffer.Base + uintptr(offset), Len: min(buffer.Len-offset, maxTransferSize-writtenSize)}
+		}
+		offset -= buffer.Len
+	}
+	return unix.RemoteIovec{}
+}
+
+func readMemory(tid int, address uintptr, content []byte) (size int, err error) {
+	local := unix.Iovec{Base: &content[0]}
+	local.SetLen(len(content))
+	return unix.ProcessVMReadv(tid, []unix.Iovec{local}, []unix.RemoteIovec{{Base: address, Len: len(content)}}, 0)
+}
+
+// isUnreadable reports whether the first page of buffer is known to have an invalid address, at which the kernel ends a write.
+func isUnreadable(tid int, buffer unix.RemoteIovec) bool {
+	content := make([]byte, min(buffer.Len, os.Getpagesize()))
+	size, err := readMemory(tid, buffer.Base, content)
+	return errors.Is(err, unix.EFAULT) || err == nil && size < len(content)
 }
 
 // isShortWrite reports whether c has written only writtenSize bytes to a file system with blocks, although no limit of the process demands that.
-func (c *systemCall) isShortWrite(tid int, writtenSize uint64) bool {
-	maxTransferSize := uint64(1<<31 - os.Getpagesize())
-	if writtenSize >= min(c.getRequestedSize(tid), maxTransferSize) {
+func (c *systemCall) isShortWrite(tid int, writtenSize int) bool {
+	rest := findUnwrittenBuffer(c.listBuffers(tid), writtenSize)
+	if rest.Len == 0 {
 		return false
 	}
 	var file unix.Stat_t
@@ -137,7 +177,7 @@ func (c *systemCall) isShortWrite(tid int, writtenSize uint64) bool {
 	var sizeLimit unix.Rlimit
 	path := c.getTargetPath(tid)
 	return unix.Stat(path, &file) == nil && file.Mode&unix.S_IFMT == unix.S_IFREG && unix.Statfs(path, &fileSystem) == nil && fileSystem.Blocks > 0 &&
-		(unix.Prlimit(tid, unix.RLIMIT_FSIZE, nil, &sizeLimit) != nil || uint64(file.Size) < sizeLimit.Cur)
+		(unix.Prlimit(tid, unix.RLIMIT_FSIZE, nil, &sizeLimit) != nil || uint64(file.Size) < sizeLimit.Cur) && !isUnreadable(tid, rest)
 }
 
 // isRefusedStore reports whether the pending SIGBUS of tid is for a shared and writable

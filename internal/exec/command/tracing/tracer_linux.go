@@ -49,8 +49,9 @@ type Tracer struct {
 	borrowers map[int]int
 	// isHoldingExits is set while a Watch holds a process that has begun to exit.
 	isHoldingExits bool
-	// Only the tracer's thread uses follower.
+	// Only the tracer's thread uses follower and writes.
 	follower Follower
+	writes   writeContinuations
 }
 
 // Watch keeps the threads of a command traced between their stops.
@@ -206,6 +207,10 @@ func (t *Tracer) recordEvent(stop Stop) {
 	defer t.mutex.Unlock()
 	t.stops = slices.DeleteFunc(t.stops, func(earlier Stop) bool { return earlier.TID == stop.TID })
 	delete(t.exitingTIDs, stop.TID)
+	if t.writes.handleStop(stop, t.mayContinueWriteLocked(stop.TID)) {
+		_ = CallPtrace(unix.PTRACE_SYSCALL, stop.TID, 0) // This fails if the thread has been killed.
+		return
+	}
 	t.watch.reportExit(stop)
 	t.reportEventLocked(stop)
 	switch {
@@ -227,6 +232,11 @@ func (t *Tracer) recordEvent(stop Stop) {
 	default:
 		t.stops = append(t.stops, stop)
 	}
+}
+
+// mayContinueWriteLocked is false if anything waits for a stop of tid, or decides how it runs.
+func (t *Tracer) mayContinueWriteLocked(tid int) bool {
+	return t.watch != nil && tid != t.watch.LauncherTID && t.holdCount == 0 && !t.detachingTIDs[tid] && !t.follower.IsFollowing(tid)
 }
 
 // reportEventLocked calls Watch.HandleEvent.
@@ -270,7 +280,7 @@ func (t *Tracer) endStops() {
 // receives its pending signal, or stays in its group stop.
 func (t *Tracer) endStopLocked(stop Stop) {
 	request := unix.PTRACE_CONT
-	if t.watch.stopsAtSystemCalls(stop.TID) {
+	if t.mayContinueWriteLocked(stop.TID) && t.writes.beginContinuation(stop) || t.watch.stopsAtSystemCalls(stop.TID) {
 		request = unix.PTRACE_SYSCALL
 	}
 	isGroupStop := stop.IsGroupStop()
@@ -364,7 +374,7 @@ func (t *Tracer) DetachStoppedThreads(tids []int) (done <-chan struct{}) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		for _, tid := range tids {
-			if !t.follower.IsFollowing(tid) && CallPtrace(unix.PTRACE_DETACH, tid, 0) == nil {
+			if !t.follower.IsFollowing(tid) && !t.writes.isContinuing(tid) && CallPtrace(unix.PTRACE_DETACH, tid, 0) == nil {
 				t.stops = slices.DeleteFunc(t.stops, func(stop Stop) bool { return stop.TID == tid })
 			}
 		}
