@@ -14,7 +14,20 @@ import (
 func TestStormThatATreeWakesIsOneEpoch(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	t.Parallel()
-	s := e2e.LaunchProgram(t, harness.StartCluster(t, 6), `
+	// A busy host can use up the budget of one stop. A defect that always does so must not pass.
+	const maxBuildCount = 5
+	cluster := harness.StartCluster(t, 6)
+	for range maxBuildCount {
+		if countStopsOfATreeStorm(t, cluster) == 1 {
+			return
+		}
+	}
+	t.Fatalf("the storm has split in all %d builds", maxBuildCount)
+}
+
+// countStopsOfATreeStorm runs one build, and requires that its storm splits only after the budget of the first stop and loses no hit.
+func countStopsOfATreeStorm(t *testing.T, cluster *harness.Cluster) (stopCount int) {
+	s := e2e.LaunchProgram(t, cluster, `
 def run_worker():
     for child in receive_message():
         send_message(child[0], child[1])
@@ -34,12 +47,13 @@ def main():
 	if hitCount < 63 {
 		require.GreaterOrEqual(t, time.Duration(stopped.Timing.PublishNs), epoch.StopTimeout, "the stop has ended at hit %d", hitCount)
 	}
-	for hitCount < 63 {
+	for stopCount = 1; hitCount < 63; stopCount++ {
 		s.ResumeBuild(stopped.ThreadId)
 		stopped = s.RequireStop()
 		hitCount += stopped.HitCount
 	}
 	require.Equal(t, 63, hitCount)
+	return stopCount
 }
 
 // The first hit is that of a thread that no message has woken, so no node waits for a marker. A late marker has the same effect.
