@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/base/pb"
+	"allstop/internal/net/identity"
+	"allstop/test/harness/knownbug"
 )
 
 // A node cancels its syncs when it learns that their shard has been recovered elsewhere.
@@ -53,7 +55,8 @@ func (c lateCancellationContext) Err() error {
 // No replica can see a cancellation that follows its last check, so the copy must be whole.
 func TestSyncCancelledBetweenCheckAndCommitStoresAnIntactCopy(t *testing.T) {
 	t.Parallel()
-	target, content := startCluster(t, 3).nodes[0], []byte("output")
+	c := startCluster(t, 3)
+	target, content := c.nodes[0], []byte("output")
 	ref := computeID(content).newRef("")
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -66,4 +69,8 @@ func TestSyncCancelledBetweenCheckAndCommitStoresAnIntactCopy(t *testing.T) {
 	_, _ = target.persistReplicas(lateCancellationContext{ctx, cancelBeforeCommit}, request)
 	require.Error(t, ctx.Err(), "the context was not checked before the commit")
 	require.True(t, target.hasIntactFile(ref))
+	t.Run("unpublished copy cannot be downloaded", func(t *testing.T) {
+		downloaded, _ := DownloadContent(c.ctx, c.connectAs(identity.RoleUser, "alice", c.startGateway()), ref)
+		knownbug.ExpectFailure(t, "K15", "", string(downloaded))
+	})
 }
