@@ -182,6 +182,7 @@ These describe designs that have been replaced. Their measurements explain why.
 | [call-matching](call-matching.md) | A repeated call is identified by its site and occurrence |
 | [command-volumes](command-volumes.md) | A node's shortage never changes a result |
 | [watched-commands](watched-commands.md) | Every command is watched for shortages |
+| [review-of-watched-commands](review-of-watched-commands.md) | Ordinary programs under the watch, and a review of what was called impossible |
 | [undecidable-cases](undecidable-cases.md) | What a pool or a stop cannot know |
 | [declared-pool-history](declared-pool-history.md) | A pool's history is declared |
 | [ending-a-test](ending-a-test.md) | One routine ends a test |

@@ -37,3 +37,5 @@ Keeping the values too was rejected. No stop could be announced before they had 
 **Narrowed.** The report of such a node now counts only with its messages, so only those beyond 32 MiB can lose their values: `TestMessageBeyondTheRetainedSizeKeepsItsValueIfItsNodeFails` is expected to fail. See [the decision](../frozen-log-and-two-clocks.md).
 
 **Closed.** Impossible beyond 32 MiB: see [the limits of pools and stops](../undecidable-cases.md).
+
+**Checked by an independent model:** see [the review](../review-of-watched-commands.md).

@@ -21,3 +21,5 @@ any check before the rename leaves the same interval. That needs a fence on ever
 **Still open.** A download finds any copy that the build pins, so a fence on syncs would not suffice: the old owner's own copy appears when its node returns. Downloads would have to use only the pins that the event log has committed.
 
 **Closed.** Impossible for the storing of a copy: see [the limits of pools and stops](../undecidable-cases.md).
+
+**Reopened for the download.** An independent model has checked that only the storing is impossible: see [the review](../review-of-watched-commands.md).

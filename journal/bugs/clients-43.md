@@ -1,6 +1,6 @@
 # clients-43: good tests failed only on a node
 
-Ids: clients-43. Tier 2. Status: ended
+Ids: clients-43. Tier 1. Status: partly fixed
 
 **Found by** an independent model that tested the clients.
 
@@ -17,3 +17,5 @@ Ids: clients-43. Tier 2. Status: ended
 **End** Fixed for other processes, and for a test that fails on a node; core files, `d_ino` and the parent's pid still differ: see [tests on nodes](../tests-on-nodes.md).
 
 **Closed.** For core files, `d_ino` and the parent's pid see [the review](../tests-on-nodes.md#review).
+
+**Reopened,** with the remainders of clients-30 and clients-38: see [the review](../review-of-watched-commands.md).

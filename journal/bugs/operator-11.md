@@ -43,3 +43,5 @@ Asking the other nodes for the same pins would decide more cases, but would refu
 **End.** Fixed: a directory without a record or proof of its pool is refused until an operator adopts it. See [the declared history](../declared-pool-history.md).
 
 **Reopened and ended.** `cluster up` had adopted any directory without a record. It now does so only in the one migration of a cluster from before pool ids: see [the limits of pools and stops](../undecidable-cases.md).
+
+**Checked by an independent model,** for the migration: see [the review](../review-of-watched-commands.md).

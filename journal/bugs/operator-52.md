@@ -20,3 +20,5 @@ A later change covers a disk that has room again at the command's end. While it 
 **End.** Commands now write to a private tmpfs, or are traced on the disk; the cases that remain are in [command-volumes.md](../command-volumes.md).
 
 **Ended.** Forks, kills for memory, host paths and asynchronous I/O are fixed, and a thread with another tracer is impossible: see [watched-commands.md](../watched-commands.md).
+
+**Checked by an independent model,** for the second tracer: see [the review](../review-of-watched-commands.md).
