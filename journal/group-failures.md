@@ -64,5 +64,6 @@ The simulation found two defects in its first 750 group faults.
 
 The first version of the second fix applied only to a stop whose lines were saved. A further seed lost the coordinator 5 ms after a stop.
 One report was the simulator's own error: a node that is cut off with its zone still reaches that zone's coordinator, so a group must be cut off at one instant.
+Another was the suite's. Since commands have a tmpfs, their mount table no longer names their node, so an isolated node's discarded command counted as the recovered thread's, and the sync probe halted the producer too. Both now ask `get_node`.
 
 From reading: with most nodes dead, as after the loss of the spot nodes, each search for a lost artifact waited 10 s for them. A zone or the spot nodes cannot have had all copies, so their silence no longer delays it.

@@ -28,7 +28,7 @@ A first version trusted the store's index for a copy that a node already had. A 
 A first version went on with one copy and a warning, also after a timeout (threads-39). Now a timeout is repeated for as long as it takes. If the suitable nodes refuse,
 any node may use its reserve. If none has room, the command waits like any other after a shortage, and fails after two minutes.
 
-That made a second bug certain, which had been occasional (threads-41). Five nodes with 256 MiB each run threads that cannot move, and each writes 120 MiB. All backups of one producer
+That exposed a second bug (threads-41), whose script had passed 5 of 5 runs before, although a directed test failed. Five nodes with 256 MiB each run threads that cannot move, and each writes 120 MiB. All backups of one producer
 go to one node, so a node could receive 218 MiB of them and then have no room for its own outputs. The drains in the report were not the cause: they leave each disk at 60 MiB or less, all of it evictable.
 
 | Option | Result |

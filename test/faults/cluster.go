@@ -90,16 +90,6 @@ func (c loopbackSet) listMembers(ctx context.Context) ([]member, error) {
 	return status.Members, err
 }
 
-// findOwner returns the name of the member whose data directory holds path, or "".
-func (c *localCluster) findOwner(path string) string {
-	for _, member := range c.members {
-		if strings.Contains(path, "/data/"+member.Name+"/") {
-			return member.Name
-		}
-	}
-	return ""
-}
-
 // haltProcess sends SIGKILL or SIGSTOP, and returns once no thread of the process can run.
 func haltProcess(pid int, signal syscall.Signal) error {
 	if err := syscall.Kill(pid, signal); err != nil {

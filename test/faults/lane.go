@@ -148,7 +148,7 @@ func (l *lane) runBuild(ctx context.Context) error {
 	if params.IsNinja() {
 		outcome.Ninja = l.getNinjaProject(params).readOutcome(ctx)
 	} else if l.cluster != nil {
-		outcome.Ticks = readTicks(params.TickFile, l.cluster)
+		outcome.Ticks = readTicks(params.TickFile)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -172,22 +172,23 @@ func (l *lane) submitBuild(ctx context.Context, params workload.Params) (submitt
 	return submitted, err
 }
 
-// readTicks parses lines of the form "THREAD TIME DIRECTORY". Each execution has its own directory.
-func readTicks(path string, cluster *localCluster) []record.Ticks {
+// readTicks parses lines of the form "THREAD TIME NODE START_TIME". An execution that a recovery repeats
+// has the earlier node, and is checked through the log line with its result.
+func readTicks(path string) []record.Ticks {
 	content, _ := os.ReadFile(path) // It is absent if no command has run.
 	var executions []record.Ticks
 	indexes := map[string]int{}
 	for line := range strings.Lines(string(content)) {
-		fields := strings.SplitN(line, " ", 3)
-		if len(fields) < 3 {
+		fields := strings.Fields(line)
+		if len(fields) < 4 {
 			continue
 		}
 		thread, _ := strconv.Atoi(fields[0])
 		tick, _ := strconv.ParseInt(fields[1], 10, 64)
-		key := fields[0] + fields[2]
+		key := fields[0] + " " + fields[3]
 		if _, exists := indexes[key]; !exists {
 			indexes[key] = len(executions)
-			executions = append(executions, record.Ticks{Thread: thread, Node: cluster.findOwner(fields[2])})
+			executions = append(executions, record.Ticks{Thread: thread, Node: fields[2]})
 		}
 		execution := &executions[indexes[key]]
 		execution.Times = append(execution.Times, tick)

@@ -138,14 +138,14 @@ func (p *prober) probeSilence(ctx context.Context, build string) error {
 
 // probeSync halts all other nodes just before a thread syncs, and counts the copies once the sync has returned.
 func (p *prober) probeSync(ctx context.Context, build string) error {
-	var commandDirectory []byte
+	var producerNode []byte
 	if !waitUntil(ctx, hangTimeout, func() bool {
-		commandDirectory, _ = os.ReadFile(filepath.Join(p.probeDirectory, "started"))
-		return len(commandDirectory) > 0
+		producerNode, _ = os.ReadFile(filepath.Join(p.probeDirectory, "started"))
+		return len(producerNode) > 0
 	}) {
 		return p.recordTimeout(ctx, build, "the sync probe's command starts")
 	}
-	start, producerNode := time.Now(), p.cluster.findOwner(string(commandDirectory))
+	start := time.Now()
 	probe, hasReturned := record.SyncProbe{Digest: workload.ComputeDigest(p.probeDirectory)}, false
 	observeReturn := func() bool {
 		if _, err := os.Stat(filepath.Join(p.probeDirectory, "synced")); err == nil && !hasReturned {
@@ -153,7 +153,7 @@ func (p *prober) probeSync(ctx context.Context, build string) error {
 		}
 		return hasReturned
 	}
-	if err := p.runWhileHalted(func(name string) bool { return name != producerNode }, func() error {
+	if err := p.runWhileHalted(func(name string) bool { return name != string(producerNode) }, func() error {
 		err := os.WriteFile(filepath.Join(p.probeDirectory, "released"), nil, 0o644)
 		waitUntil(ctx, probeTime, observeReturn)
 		return err

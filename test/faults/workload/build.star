@@ -23,11 +23,11 @@ COMPILE_SCRIPT = '{ sha256sum < input; yes "$1" | head -c "$2"; } > output; sha2
 # The timestamps come from a descendant in a session of its own, which a stop must freeze too.
 TICK_SCRIPT = """
 exec 3<> <(:)
-while read -r _ _ _ host_directory mount_point _ && [ "$mount_point" != /allstop ]; do :; done < /proc/self/mountinfo
+start=$EPOCHREALTIME
 for _ in {1..40}; do
     now=${EPOCHREALTIME/[.,]/}
     echo -n "$now "
-    [ -z "$TICK_FILE" ] || echo "$THREAD $now $host_directory" >> "$TICK_FILE"
+    [ -z "$TICK_FILE" ] || echo "$THREAD $now $NODE $start" >> "$TICK_FILE"
     read -t 0.02 -u 3
 done
 true
@@ -154,7 +154,7 @@ def run_collector():
 def run_ticker():
     env = {"THREAD": str(get_current_thread().id), "TICK_FILE": TICK_FILE}
     for index in range(ROUND_COUNT * ROUND_MS // 1000):
-        print("ticks", index, run_command(["setsid", "--fork", "--wait", "bash", "-c", TICK_SCRIPT], env = env).stdout)
+        print("ticks", index, run_command(["setsid", "--fork", "--wait", "bash", "-c", TICK_SCRIPT], env = env | {"NODE": get_node().name}).stdout)
 
 # A command that runs again gives another sample, which exposes a result that was shown and then lost.
 def run_sampler():

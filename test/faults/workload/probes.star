@@ -1,14 +1,14 @@
 """Programs that let the fault suite halt nodes at an exact point. The parameter probe selects one."""
 
-# The command names its directory in the file `started`, and ends once the file `released` exists.
+# The command names its node in the file `started`, and ends once the file `released` exists.
 PRODUCE_SCRIPT = """
 printf %s "$0" > output
-grep ' /allstop ' /proc/self/mountinfo > "$0/started.new" && mv "$0/started.new" "$0/started"
+printf %s "$1" > "$0/started.new" && mv "$0/started.new" "$0/started"
 until [ -e "$0/released" ]; do sleep 0.01; done
 """
 
 def sync_output(directory):
-    sync_artifact(run_command(["sh", "-c", PRODUCE_SCRIPT, directory], outputs = ["output"]).outputs["output"])
+    sync_artifact(run_command(["sh", "-c", PRODUCE_SCRIPT, directory, get_node().name], outputs = ["output"]).outputs["output"])
     run_command(["touch", directory + "/synced"])
 
 def print_lines():
