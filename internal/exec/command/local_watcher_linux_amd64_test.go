@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -106,4 +107,25 @@ func TestSetuidProgramGainsItsPrivilegesUnderTheTracer(t *testing.T) {
 	client := exec.Command(filepath.Join(directory, "client"), FreezerSignal, "", script)
 	client.Env = append(os.Environ(), roleVariable+"=client")
 	require.Equal(t, expected, runAsUser(client))
+}
+
+// BenchmarkInPlaceTracer alternates between a traced and an untraced run of each script, and reports the median of each.
+func BenchmarkInPlaceTracer(b *testing.B) {
+	for name, script := range map[string]string{"one": ":", "hundred": "for i in $(seq 100); do /bin/true; done"} {
+		b.Run(name, func(b *testing.B) {
+			group, durations := newInPlaceGroup(b, FreezerAuto), map[bool][]time.Duration{}
+			for b.Loop() {
+				for _, isTraced := range []bool{false, true} {
+					startTime := time.Now()
+					command, err := startInPlace(group, Process{Argv: []string{"/bin/sh", "-c", script}, RecordsCrashes: isTraced})
+					require.NoError(b, err)
+					waitForSuccess(b, command)
+					command.Close()
+					durations[isTraced] = append(durations[isTraced], time.Since(startTime))
+				}
+			}
+			reportPercentiles(b, "untraced", durations[false])
+			reportPercentiles(b, "traced", durations[true])
+		})
+	}
 }
