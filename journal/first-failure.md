@@ -51,6 +51,28 @@ A run on a node has private files, so the runs of `--repeat` need no lock. Only 
 A run that needs the client is returned to the scheduler, which starts it once no other is in progress. If none has passed on a node by then, all remaining runs are local.
 `--rerun-failed` shares the file of `ctest`. Its JSON listing has no test numbers, so a second listing of all tests supplies them after a failure.
 
+## Measurements
+
+All are from 8 shared cores of a virtual AMD EPYC with a load average of 150 to 280. No idle machine was measured.
+
+| `--repeat until-fail:1000` of `sleep` | Time | Bound | Ratio; the target is 1.25 |
+|---|---|---|---|
+| 1 s, 5 nodes with 4 slots, one run | 58.3 s | 50 s | 1.17 |
+| 5 s, 10 nodes with 10 slots, one run | 62.6 s | 50 s | 1.25 |
+| 1 s, 10 nodes with 10 slots | 23.0, 28.1, 28.3 s | 10 s | 2.3 to 2.8 |
+
+In the last row the daemons took 47 to 62 ms of CPU time for each run and the client 5 ms. The target needs over four cores for that, which other work was using. It is not shown to be met at 100 runs a second.
+
+| `go test -bench InPlaceTracer ./internal/exec/command`, three alternating medians | Untraced | Traced |
+|---|---|---|
+| `sh -c :` | 6.7, 4.5, 4.3 ms | 6.7, 8.0, 5.1 ms |
+| A script that starts 100 processes | 299, 267, 254 ms | 601, 431, 395 ms |
+
+A process stops about five times, and on busy cores each stop waits for the scheduler twice. Local scripts with many short processes therefore lose 1.4 to 3 ms for each, also without a debugger.
+Tests that start hundreds of processes with AddressSanitizer, whose system calls are followed, took 2.0 and 2.5 times as long on the client as under `ctest`, and 0.8 and 1.1 times on a node.
+
+Breakpoints and variables were also tried in the terminal and VS Code in GoogleTest's own suite, and in `glib-compile-resources` during GLib's build. `protoc` was not tried.
+
 ## Rows
 
 | Row | End | Test |
