@@ -28,6 +28,8 @@ import (
 const (
 	// takeoverDelay is how long the reading goroutine may be blocked in a write before another one reads on.
 	takeoverDelay = 20 * time.Millisecond
+	// responseBatchSize is a quarter of a pipe's capacity, so the client reads one batch while the next is encoded.
+	responseBatchSize = 16 << 10
 	// drainTimeout bounds the wait for a client to read the last messages.
 	drainTimeout = time.Second
 	// pendingTaskLimit bounds the requests of each kind that wait for the pool.
@@ -120,6 +122,10 @@ func (a *adapter) readRequests() {
 	takeover.Stop()
 	for a.readRequest() {
 		a.writer.waitForCapacity()
+		// The responses to pipelined requests share a write. None waits for a read that may block.
+		if a.reader.hasBufferedRequest() && a.writer.getBacklogSize() < responseBatchSize {
+			continue
+		}
 		takeover.Reset(takeoverDelay)
 		a.writer.flushMessages()
 		if !takeover.Stop() {

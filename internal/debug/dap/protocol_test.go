@@ -180,3 +180,17 @@ func FuzzRequestReader(f *testing.F) {
 		t.Fatal("the reader returned more requests than the input has bytes")
 	})
 }
+
+// The pipes are unbuffered, so each Read of the output returns at most one write of the adapter.
+func TestPipelinedResponsesShareAWriteAndDoNotWaitForAPartialRequest(t *testing.T) {
+	last := frameRequest(4, "threads", "{}")
+	for cut := range len(last) {
+		connection := startAdapter(t)
+		_, err := io.WriteString(connection.input, frameRequest(1, "threads", "{}")+frameRequest(2, "threads", "{}")+frameRequest(3, "threads", "{}")+last[:cut])
+		require.NoError(t, err)
+		output := make([]byte, responseBatchSize)
+		size, err := connection.output.Read(output)
+		require.NoError(t, err)
+		require.Equal(t, 3, bytes.Count(output[:size], []byte(`"request_seq"`)), "the last request has %d bytes", cut)
+	}
+}

@@ -75,6 +75,15 @@ func (r *requestReader) readRequest(warn func(error)) (*request, error) {
 	return decoded, nil
 }
 
+// hasBufferedRequest reports whether the buffer begins with a whole request in the usual framing, so that readRequest cannot block.
+func (r *requestReader) hasBufferedRequest() bool {
+	buffered, _ := r.input.Peek(r.input.Buffered()) // It fails only beyond the buffered bytes.
+	header, content, _ := bytes.Cut(buffered, []byte("\r\n\r\n"))
+	value, found := bytes.CutPrefix(header, []byte(lengthHeader+" "))
+	length, err := strconv.Atoi(string(value))
+	return found && err == nil && length > 0 && length <= len(content)
+}
+
 // readHeader returns the content length, or -1 if the header has none. Text in front of the field
 // name is ignored, so the header that follows unframed content is found.
 func (r *requestReader) readHeader() (int64, error) {

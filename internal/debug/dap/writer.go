@@ -105,6 +105,12 @@ func (w *messageWriter) flushMessages() {
 	w.isFlushing = false
 }
 
+func (w *messageWriter) getBacklogSize() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(w.backlog)
+}
+
 // waitForCapacity returns once the backlog is within backlogLimit.
 func (w *messageWriter) waitForCapacity() {
 	w.waitForBacklog(func() bool { return len(w.backlog) <= backlogLimit || w.isUnbounded })
