@@ -17,6 +17,8 @@ import (
 const (
 	// listingInterval is shorter than the time in which a person selects another thread.
 	listingInterval = 100 * time.Millisecond
+	// prefetchStackCount stacks in one listing exceed what an editor shows at once, so the client lists all.
+	prefetchStackCount = 100
 	// nativeFramesTimeout is below the 20 s after which Helix gives up on a request.
 	nativeFramesTimeout = 15 * time.Second
 )
@@ -25,16 +27,23 @@ const (
 type lastStackRequest struct {
 	thread uint32
 	time   time.Time
+	// listedCount is the number of earlier requests in the same listing.
+	listedCount int
 }
 
 func (a *adapter) handleStackTrace(request *request, arguments stackTraceArguments) (any, error) {
 	last := a.lastStackRequest
-	a.lastStackRequest = lastStackRequest{arguments.ThreadID, time.Now()}
+	a.lastStackRequest = lastStackRequest{thread: arguments.ThreadID, time: time.Now()}
 	thread, err := a.getThread(arguments.ThreadID)
 	if err != nil {
 		return a.sendStackTrace(request, arguments, nil)
 	}
 	isListing := !a.editor.requestsStacksOnDemand && last.thread != thread.ID && a.lastStackRequest.time.Sub(last.time) < listingInterval
+	if isListing {
+		if a.lastStackRequest.listedCount = last.listedCount + 1; a.lastStackRequest.listedCount == prefetchStackCount {
+			a.prefetchNativeFrames()
+		}
+	}
 	if frames, isKnown := a.stop.FindNativeFrames(thread); isKnown {
 		return a.sendStackTrace(request, arguments, frames)
 	}
@@ -50,11 +59,24 @@ func (a *adapter) handleStackTrace(request *request, arguments stackTraceArgumen
 		} else if err != nil {
 			a.writeConsole(fmt.Sprintf("The stack of thread %d has no native frames: %v", thread.ID, err))
 		}
-		a.lastStackRequest = lastStackRequest{thread.ID, time.Now()}
+		a.lastStackRequest.thread, a.lastStackRequest.time = thread.ID, time.Now()
 		body, err := a.sendStackTrace(request, arguments, frames)
 		a.sendResponse(request, body, err)
 		return nil, nil
 	})
+}
+
+// prefetchNativeFrames lets the nodes unwind their commands while the client lists the other threads.
+// It ignores errors, because the request for such a stack repeats the fetch and reports them.
+func (a *adapter) prefetchNativeFrames() {
+	for _, thread := range a.listVisibleThreads() {
+		if _, isKnown := a.stop.FindNativeFrames(thread); !isKnown {
+			_, _ = a.enqueueInspection(&request{isAnswered: true}, func(ctx context.Context, stop *debugger.Stop) (any, error) {
+				return fetchNativeFrames(ctx, stop, thread.ID, true)
+			})
+			return
+		}
+	}
 }
 
 func fetchNativeFrames(ctx context.Context, stop *debugger.Stop, id uint32, fetchesAll bool) ([]debugger.NativeFrame, error) {
