@@ -43,8 +43,8 @@ var scenarios = map[string]scenario{
 }
 
 func main() {
-	if len(os.Args) < 2 || scenarios[os.Args[1]] == nil && os.Args[1] != mergeCommand {
-		fmt.Fprintf(os.Stderr, "usage: bench SCENARIO [flags]\n       bench merge FILE...\nscenarios: %v\n", slices.Sorted(maps.Keys(scenarios)))
+	if len(os.Args) < 2 || scenarios[os.Args[1]] == nil && os.Args[1] != mergeCommand && os.Args[1] != responderCommand {
+		fmt.Fprintf(os.Stderr, "usage: bench SCENARIO [flags]\n       bench merge FILE...\n       bench responder ADDRESS\nscenarios: %v\n", slices.Sorted(maps.Keys(scenarios)))
 		os.Exit(2)
 	}
 	if err := runScenario(os.Args[1], os.Args[2:]); err != nil {
@@ -57,8 +57,11 @@ func runScenario(name string, arguments []string) error {
 	if name == mergeCommand {
 		return mergePoolRecords(arguments)
 	}
+	if name == responderCommand {
+		return runResponder(arguments)
+	}
 	flags := flag.NewFlagSet(name, flag.ExitOnError)
-	env := defineEnvironment(flags)
+	env, barrier := defineEnvironment(flags), defineBarrier(flags)
 	run := scenarios[name](flags)
 	if err := flags.Parse(arguments); err != nil {
 		return err
@@ -72,7 +75,7 @@ func runScenario(name string, arguments []string) error {
 	if err := env.openEnvironment(ctx); err != nil {
 		return err
 	}
-	return run(ctx, env)
+	return barrier.measureBeside(ctx, func() error { return run(ctx, env) })
 }
 
 // runConcurrently calls operation for each element, and returns all errors.

@@ -73,7 +73,7 @@ func (f *poolFigures) recordSample(label string, duration time.Duration) {
 }
 
 func (f *poolFigures) recordStop(label string, stopped dapclient.Stopped, latency time.Duration) {
-	f.recordSample(label, latency)
+	f.recordSample(label, rankLatency(latency, stopped))
 	f.recordSample(stopLabel, latency)
 	timing := stopped.Timing
 	for label, durationNs := range map[string]int64{

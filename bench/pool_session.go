@@ -185,7 +185,7 @@ func (s *poolSession) measureStop(ctx context.Context, label string, request fun
 	}
 	s.figures.recordStop(label, stopped, stopped.Time.Sub(start))
 	err = s.runOperation(ctx, listingLabel, func(ctx context.Context) error { return s.listStop(ctx, stopped) })
-	s.figures.recordSample(listedLabel, time.Since(start))
+	s.figures.recordSample(listedLabel, rankLatency(time.Since(start), stopped))
 	if err != nil && (strings.Contains(err.Error(), "revision was replaced") || !stopped.Complete && !errors.Is(err, context.DeadlineExceeded)) {
 		// The thread of a node that is silent has no stack and no variables.
 		err = nil

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"allstop/test/dapclient"
 )
 
 // samples holds the durations of one measure.
@@ -20,15 +22,29 @@ func (s *samples) measureOperation(operation func() error) error {
 	return err
 }
 
-// getQuantileMs uses the nearest rank.
-func (s samples) getQuantileMs(quantile float64) float64 {
+// missedSample ranks above every duration.
+const missedSample = time.Duration(math.MaxInt64)
+
+// rankLatency returns latency, or missedSample if the stop is partial.
+func rankLatency(latency time.Duration, stopped dapclient.Stopped) time.Duration {
+	if !stopped.Complete {
+		return missedSample
+	}
+	return latency
+}
+
+// formatQuantile returns the milliseconds at the nearest rank.
+func (s samples) formatQuantile(quantile float64) string {
 	slices.Sort(s)
-	return s[int(math.Ceil(quantile*float64(len(s))))-1].Seconds() * 1000
+	if sample := s[int(math.Ceil(quantile*float64(len(s))))-1]; sample != missedSample {
+		return fmt.Sprintf("%.1f", sample.Seconds()*1000)
+	}
+	return "miss"
 }
 
 func (s samples) printRow(label string) {
 	if len(s) > 0 {
-		fmt.Printf("%-52s p50 %7.1f  p99 %7.1f  max %7.1f ms  (n=%d)\n", label, s.getQuantileMs(0.5), s.getQuantileMs(0.99), s.getQuantileMs(1), len(s))
+		fmt.Printf("%-52s p50 %7s  p99 %7s  max %7s ms  (n=%d)\n", label, s.formatQuantile(0.5), s.formatQuantile(0.99), s.formatQuantile(1), len(s))
 	}
 }
 

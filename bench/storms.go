@@ -159,7 +159,7 @@ func (r *stormRun) driveStorms(ctx context.Context) (dapclient.Stopped, error) {
 		}
 		// The hits of the last stop on the first line are followed at once by hits on the second.
 		if followsStorm {
-			r.continueToStopped.addSample(stopped.Time.Sub(continueTime))
+			r.continueToStopped.addSample(rankLatency(stopped.Time.Sub(continueTime), stopped))
 		} else if err := r.measureStorm(ctx, stopped); err != nil {
 			return stopped, err
 		}
@@ -223,7 +223,7 @@ func isMultiple(count, interval int) bool { return interval > 0 && count%interva
 func (r *stormRun) addStopSamples(stopped dapclient.Stopped) time.Time {
 	timing := stopped.Timing
 	hitTime, openTime := time.Unix(0, timing.FirstHitUnixNs), time.Unix(0, timing.OpenUnixNs)
-	r.hitToStopped.addSample(stopped.Time.Sub(hitTime))
+	r.hitToStopped.addSample(rankLatency(stopped.Time.Sub(hitTime), stopped))
 	r.hitToOpen.addSample(openTime.Sub(hitTime))
 	r.broadcasts.addSample(time.Duration(timing.BroadcastNs))
 	r.medianReports.addSample(time.Duration(timing.MedianReportNs))
@@ -246,7 +246,7 @@ func (r *stormRun) measureStorm(ctx context.Context, stopped dapclient.Stopped) 
 		return listings.measureOperation(func() error { return listStacks(ctx, r.client, r.threadCount, pipelined) })
 	}
 	err := showStop(ctx, r.client, stopped)
-	r.hitToShown.addSample(time.Since(hitTime))
+	r.hitToShown.addSample(rankLatency(time.Since(hitTime), stopped))
 	if err != nil && strings.Contains(err.Error(), "revision was replaced") {
 		// A node fell silent meanwhile. The sample keeps the time that this took.
 		return nil
