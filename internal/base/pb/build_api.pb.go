@@ -534,6 +534,8 @@ type AttachRequest struct {
 	Session string                 `protobuf:"bytes,2,opt,name=session" json:"session,omitempty"`
 	// If set, the stream carries the build's log lines from now on.
 	Logs bool `protobuf:"varint,3,opt,name=logs" json:"logs,omitempty"`
+	// Unless it is 0, a stop at a Starlark hit is followed by HitLocals with up to this many variables.
+	LocalCount uint32 `protobuf:"varint,80,opt,name=local_count,json=localCount" json:"local_count,omitempty"`
 	// The controller sets these from the caller's certificate.
 	Role   string `protobuf:"bytes,4,opt,name=role" json:"role,omitempty"`
 	Serial string `protobuf:"bytes,5,opt,name=serial" json:"serial,omitempty"`
@@ -592,6 +594,13 @@ func (x *AttachRequest) GetLogs() bool {
 		return x.Logs
 	}
 	return false
+}
+
+func (x *AttachRequest) GetLocalCount() uint32 {
+	if x != nil {
+		return x.LocalCount
+	}
+	return 0
 }
 
 func (x *AttachRequest) GetRole() string {
@@ -686,6 +695,7 @@ type DebugEvent struct {
 	//	*DebugEvent_Notice
 	//	*DebugEvent_Ended
 	//	*DebugEvent_BreakpointStatus
+	//	*DebugEvent_HitLocals
 	Kind isDebugEvent_Kind `protobuf_oneof:"kind"`
 	// In the first event of a stream: for each shard, the sequence of the last log line that precedes the stream.
 	LineCounts    map[uint32]uint64 `protobuf:"bytes,7,rep,name=line_counts,json=lineCounts" json:"line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -784,6 +794,15 @@ func (x *DebugEvent) GetBreakpointStatus() *BreakpointStatus {
 	return nil
 }
 
+func (x *DebugEvent) GetHitLocals() *HitLocals {
+	if x != nil {
+		if x, ok := x.Kind.(*DebugEvent_HitLocals); ok {
+			return x.HitLocals
+		}
+	}
+	return nil
+}
+
 func (x *DebugEvent) GetLineCounts() map[uint32]uint64 {
 	if x != nil {
 		return x.LineCounts
@@ -823,6 +842,10 @@ type DebugEvent_BreakpointStatus struct {
 	BreakpointStatus *BreakpointStatus `protobuf:"bytes,30,opt,name=breakpoint_status,json=breakpointStatus,oneof"`
 }
 
+type DebugEvent_HitLocals struct {
+	HitLocals *HitLocals `protobuf:"bytes,80,opt,name=hit_locals,json=hitLocals,oneof"`
+}
+
 func (*DebugEvent_Stopped) isDebugEvent_Kind() {}
 
 func (*DebugEvent_Running) isDebugEvent_Kind() {}
@@ -834,6 +857,70 @@ func (*DebugEvent_Notice) isDebugEvent_Kind() {}
 func (*DebugEvent_Ended) isDebugEvent_Kind() {}
 
 func (*DebugEvent_BreakpointStatus) isDebugEvent_Kind() {}
+
+func (*DebugEvent_HitLocals) isDebugEvent_Kind() {}
+
+// HitLocals is what QueryThread answers for the locals of the innermost frame of an epoch's focus thread.
+// It follows the epoch's snapshot, and is omitted if that query fails.
+type HitLocals struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         ids.Epoch              `protobuf:"varint,1,opt,name=epoch" json:"epoch,omitempty"`
+	Thread        uint32                 `protobuf:"varint,2,opt,name=thread" json:"thread,omitempty"`
+	Result        *QueryResult           `protobuf:"bytes,3,opt,name=result" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HitLocals) Reset() {
+	*x = HitLocals{}
+	mi := &file_allstop_v1_build_api_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HitLocals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HitLocals) ProtoMessage() {}
+
+func (x *HitLocals) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_build_api_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HitLocals.ProtoReflect.Descriptor instead.
+func (*HitLocals) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HitLocals) GetEpoch() ids.Epoch {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *HitLocals) GetThread() uint32 {
+	if x != nil {
+		return x.Thread
+	}
+	return 0
+}
+
+func (x *HitLocals) GetResult() *QueryResult {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
 
 type SetBreakpointsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -849,7 +936,7 @@ type SetBreakpointsRequest struct {
 
 func (x *SetBreakpointsRequest) Reset() {
 	*x = SetBreakpointsRequest{}
-	mi := &file_allstop_v1_build_api_proto_msgTypes[9]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +948,7 @@ func (x *SetBreakpointsRequest) String() string {
 func (*SetBreakpointsRequest) ProtoMessage() {}
 
 func (x *SetBreakpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_build_api_proto_msgTypes[9]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +961,7 @@ func (x *SetBreakpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBreakpointsRequest.ProtoReflect.Descriptor instead.
 func (*SetBreakpointsRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetBreakpointsRequest) GetBuild() ids.Build {
@@ -922,7 +1009,7 @@ type SetBreakpointsResponse struct {
 
 func (x *SetBreakpointsResponse) Reset() {
 	*x = SetBreakpointsResponse{}
-	mi := &file_allstop_v1_build_api_proto_msgTypes[10]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1021,7 @@ func (x *SetBreakpointsResponse) String() string {
 func (*SetBreakpointsResponse) ProtoMessage() {}
 
 func (x *SetBreakpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_build_api_proto_msgTypes[10]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1034,7 @@ func (x *SetBreakpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBreakpointsResponse.ProtoReflect.Descriptor instead.
 func (*SetBreakpointsResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetBreakpointsResponse) GetIds() []uint32 {
@@ -974,7 +1061,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_allstop_v1_build_api_proto_msgTypes[11]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1073,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_build_api_proto_msgTypes[11]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1086,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ResumeRequest) GetBuild() ids.Build {
@@ -1057,7 +1144,7 @@ type ListMessagesRequest struct {
 
 func (x *ListMessagesRequest) Reset() {
 	*x = ListMessagesRequest{}
-	mi := &file_allstop_v1_build_api_proto_msgTypes[12]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1156,7 @@ func (x *ListMessagesRequest) String() string {
 func (*ListMessagesRequest) ProtoMessage() {}
 
 func (x *ListMessagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_build_api_proto_msgTypes[12]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1169,7 @@ func (x *ListMessagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMessagesRequest.ProtoReflect.Descriptor instead.
 func (*ListMessagesRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListMessagesRequest) GetBuild() ids.Build {
@@ -1123,7 +1210,7 @@ type MessageList struct {
 
 func (x *MessageList) Reset() {
 	*x = MessageList{}
-	mi := &file_allstop_v1_build_api_proto_msgTypes[13]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1222,7 @@ func (x *MessageList) String() string {
 func (*MessageList) ProtoMessage() {}
 
 func (x *MessageList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_build_api_proto_msgTypes[13]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1235,7 @@ func (x *MessageList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageList.ProtoReflect.Descriptor instead.
 func (*MessageList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MessageList) GetMessages() []*PendingMessage {
@@ -1169,7 +1256,7 @@ type QueryThreadRequest struct {
 
 func (x *QueryThreadRequest) Reset() {
 	*x = QueryThreadRequest{}
-	mi := &file_allstop_v1_build_api_proto_msgTypes[14]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1268,7 @@ func (x *QueryThreadRequest) String() string {
 func (*QueryThreadRequest) ProtoMessage() {}
 
 func (x *QueryThreadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_build_api_proto_msgTypes[14]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1281,7 @@ func (x *QueryThreadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryThreadRequest.ProtoReflect.Descriptor instead.
 func (*QueryThreadRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *QueryThreadRequest) GetBuild() ids.Build {
@@ -1228,7 +1315,7 @@ type RestartThreadRequest struct {
 
 func (x *RestartThreadRequest) Reset() {
 	*x = RestartThreadRequest{}
-	mi := &file_allstop_v1_build_api_proto_msgTypes[15]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1327,7 @@ func (x *RestartThreadRequest) String() string {
 func (*RestartThreadRequest) ProtoMessage() {}
 
 func (x *RestartThreadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_build_api_proto_msgTypes[15]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1340,7 @@ func (x *RestartThreadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartThreadRequest.ProtoReflect.Descriptor instead.
 func (*RestartThreadRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RestartThreadRequest) GetBuild() ids.Build {
@@ -1279,7 +1366,7 @@ type ThreadList struct {
 
 func (x *ThreadList) Reset() {
 	*x = ThreadList{}
-	mi := &file_allstop_v1_build_api_proto_msgTypes[16]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1378,7 @@ func (x *ThreadList) String() string {
 func (*ThreadList) ProtoMessage() {}
 
 func (x *ThreadList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_build_api_proto_msgTypes[16]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1391,7 @@ func (x *ThreadList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadList.ProtoReflect.Descriptor instead.
 func (*ThreadList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ThreadList) GetThreads() []*ThreadInfo {
@@ -1365,18 +1452,20 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\x05spans\x18\x03 \x03(\v2\x15.allstop.v1.SpanBatchR\x05spans\"@\n" +
 	"\x0eSessionRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
-	"\asession\x18\x02 \x01(\tR\asession\"\x97\x01\n" +
+	"\asession\x18\x02 \x01(\tR\asession\"\xb8\x01\n" +
 	"\rAttachRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x12\x12\n" +
-	"\x04logs\x18\x03 \x01(\bR\x04logs\x12\x12\n" +
+	"\x04logs\x18\x03 \x01(\bR\x04logs\x12\x1f\n" +
+	"\vlocal_count\x18P \x01(\rR\n" +
+	"localCount\x12\x12\n" +
 	"\x04role\x18\x04 \x01(\tR\x04role\x12\x16\n" +
 	"\x06serial\x18\x05 \x01(\tR\x06serial\x12\x16\n" +
 	"\x06groups\x18F \x01(\tR\x06groups\"b\n" +
 	"\rDetachRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x12!\n" +
-	"\fstay_stopped\x18\x03 \x01(\bR\vstayStopped\"\xb6\x03\n" +
+	"\fstay_stopped\x18\x03 \x01(\bR\vstayStopped\"\xee\x03\n" +
 	"\n" +
 	"DebugEvent\x120\n" +
 	"\astopped\x18\x01 \x01(\v2\x14.allstop.v1.SnapshotH\x00R\astopped\x12\x1a\n" +
@@ -1384,13 +1473,19 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\x04logs\x18\x03 \x01(\v2\x16.allstop.v1.LogSegmentH\x00R\x04logs\x12\x18\n" +
 	"\x06notice\x18\x05 \x01(\tH\x00R\x06notice\x12/\n" +
 	"\x05ended\x18\x06 \x01(\v2\x17.allstop.v1.BuildStatusH\x00R\x05ended\x12K\n" +
-	"\x11breakpoint_status\x18\x1e \x01(\v2\x1c.allstop.v1.BreakpointStatusH\x00R\x10breakpointStatus\x12G\n" +
+	"\x11breakpoint_status\x18\x1e \x01(\v2\x1c.allstop.v1.BreakpointStatusH\x00R\x10breakpointStatus\x126\n" +
+	"\n" +
+	"hit_locals\x18P \x01(\v2\x15.allstop.v1.HitLocalsH\x00R\thitLocals\x12G\n" +
 	"\vline_counts\x18\a \x03(\v2&.allstop.v1.DebugEvent.LineCountsEntryR\n" +
 	"lineCounts\x1a=\n" +
 	"\x0fLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x06\n" +
-	"\x04kindJ\x04\b\x04\x10\x05\"\xcd\x01\n" +
+	"\x04kindJ\x04\b\x04\x10\x05\"j\n" +
+	"\tHitLocals\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06thread\x18\x02 \x01(\rR\x06thread\x12/\n" +
+	"\x06result\x18\x03 \x01(\v2\x17.allstop.v1.QueryResultR\x06result\"\xcd\x01\n" +
 	"\x15SetBreakpointsRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x128\n" +
@@ -1458,7 +1553,7 @@ func file_allstop_v1_build_api_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_build_api_proto_rawDescData
 }
 
-var file_allstop_v1_build_api_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_allstop_v1_build_api_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_allstop_v1_build_api_proto_goTypes = []any{
 	(*Empty)(nil),                  // 0: allstop.v1.Empty
 	(*BuildRequest)(nil),           // 1: allstop.v1.BuildRequest
@@ -1469,88 +1564,91 @@ var file_allstop_v1_build_api_proto_goTypes = []any{
 	(*AttachRequest)(nil),          // 6: allstop.v1.AttachRequest
 	(*DetachRequest)(nil),          // 7: allstop.v1.DetachRequest
 	(*DebugEvent)(nil),             // 8: allstop.v1.DebugEvent
-	(*SetBreakpointsRequest)(nil),  // 9: allstop.v1.SetBreakpointsRequest
-	(*SetBreakpointsResponse)(nil), // 10: allstop.v1.SetBreakpointsResponse
-	(*ResumeRequest)(nil),          // 11: allstop.v1.ResumeRequest
-	(*ListMessagesRequest)(nil),    // 12: allstop.v1.ListMessagesRequest
-	(*MessageList)(nil),            // 13: allstop.v1.MessageList
-	(*QueryThreadRequest)(nil),     // 14: allstop.v1.QueryThreadRequest
-	(*RestartThreadRequest)(nil),   // 15: allstop.v1.RestartThreadRequest
-	(*ThreadList)(nil),             // 16: allstop.v1.ThreadList
-	nil,                            // 17: allstop.v1.WatchBuildRequest.ReceivedLineCountsEntry
-	nil,                            // 18: allstop.v1.DebugEvent.LineCountsEntry
-	(BuildState)(0),                // 19: allstop.v1.BuildState
-	(*BuildEnd)(nil),               // 20: allstop.v1.BuildEnd
-	(*LogLine)(nil),                // 21: allstop.v1.LogLine
-	(*SpanBatch)(nil),              // 22: allstop.v1.SpanBatch
-	(*Snapshot)(nil),               // 23: allstop.v1.Snapshot
-	(*LogSegment)(nil),             // 24: allstop.v1.LogSegment
-	(*BreakpointStatus)(nil),       // 25: allstop.v1.BreakpointStatus
-	(*Breakpoint)(nil),             // 26: allstop.v1.Breakpoint
-	(StepKind)(0),                  // 27: allstop.v1.StepKind
-	(*NativeHit)(nil),              // 28: allstop.v1.NativeHit
-	(*PendingMessage)(nil),         // 29: allstop.v1.PendingMessage
-	(*Query)(nil),                  // 30: allstop.v1.Query
-	(*ThreadInfo)(nil),             // 31: allstop.v1.ThreadInfo
-	(*TraceSegment)(nil),           // 32: allstop.v1.TraceSegment
-	(*QueryResult)(nil),            // 33: allstop.v1.QueryResult
-	(*Program)(nil),                // 34: allstop.v1.Program
+	(*HitLocals)(nil),              // 9: allstop.v1.HitLocals
+	(*SetBreakpointsRequest)(nil),  // 10: allstop.v1.SetBreakpointsRequest
+	(*SetBreakpointsResponse)(nil), // 11: allstop.v1.SetBreakpointsResponse
+	(*ResumeRequest)(nil),          // 12: allstop.v1.ResumeRequest
+	(*ListMessagesRequest)(nil),    // 13: allstop.v1.ListMessagesRequest
+	(*MessageList)(nil),            // 14: allstop.v1.MessageList
+	(*QueryThreadRequest)(nil),     // 15: allstop.v1.QueryThreadRequest
+	(*RestartThreadRequest)(nil),   // 16: allstop.v1.RestartThreadRequest
+	(*ThreadList)(nil),             // 17: allstop.v1.ThreadList
+	nil,                            // 18: allstop.v1.WatchBuildRequest.ReceivedLineCountsEntry
+	nil,                            // 19: allstop.v1.DebugEvent.LineCountsEntry
+	(BuildState)(0),                // 20: allstop.v1.BuildState
+	(*BuildEnd)(nil),               // 21: allstop.v1.BuildEnd
+	(*LogLine)(nil),                // 22: allstop.v1.LogLine
+	(*SpanBatch)(nil),              // 23: allstop.v1.SpanBatch
+	(*Snapshot)(nil),               // 24: allstop.v1.Snapshot
+	(*LogSegment)(nil),             // 25: allstop.v1.LogSegment
+	(*BreakpointStatus)(nil),       // 26: allstop.v1.BreakpointStatus
+	(*QueryResult)(nil),            // 27: allstop.v1.QueryResult
+	(*Breakpoint)(nil),             // 28: allstop.v1.Breakpoint
+	(StepKind)(0),                  // 29: allstop.v1.StepKind
+	(*NativeHit)(nil),              // 30: allstop.v1.NativeHit
+	(*PendingMessage)(nil),         // 31: allstop.v1.PendingMessage
+	(*Query)(nil),                  // 32: allstop.v1.Query
+	(*ThreadInfo)(nil),             // 33: allstop.v1.ThreadInfo
+	(*TraceSegment)(nil),           // 34: allstop.v1.TraceSegment
+	(*Program)(nil),                // 35: allstop.v1.Program
 }
 var file_allstop_v1_build_api_proto_depIdxs = []int32{
-	19, // 0: allstop.v1.BuildStatus.state:type_name -> allstop.v1.BuildState
-	20, // 1: allstop.v1.BuildStatus.end:type_name -> allstop.v1.BuildEnd
-	17, // 2: allstop.v1.WatchBuildRequest.received_line_counts:type_name -> allstop.v1.WatchBuildRequest.ReceivedLineCountsEntry
-	21, // 3: allstop.v1.BuildProgress.lines:type_name -> allstop.v1.LogLine
+	20, // 0: allstop.v1.BuildStatus.state:type_name -> allstop.v1.BuildState
+	21, // 1: allstop.v1.BuildStatus.end:type_name -> allstop.v1.BuildEnd
+	18, // 2: allstop.v1.WatchBuildRequest.received_line_counts:type_name -> allstop.v1.WatchBuildRequest.ReceivedLineCountsEntry
+	22, // 3: allstop.v1.BuildProgress.lines:type_name -> allstop.v1.LogLine
 	2,  // 4: allstop.v1.BuildProgress.status:type_name -> allstop.v1.BuildStatus
-	22, // 5: allstop.v1.BuildProgress.spans:type_name -> allstop.v1.SpanBatch
-	23, // 6: allstop.v1.DebugEvent.stopped:type_name -> allstop.v1.Snapshot
-	24, // 7: allstop.v1.DebugEvent.logs:type_name -> allstop.v1.LogSegment
+	23, // 5: allstop.v1.BuildProgress.spans:type_name -> allstop.v1.SpanBatch
+	24, // 6: allstop.v1.DebugEvent.stopped:type_name -> allstop.v1.Snapshot
+	25, // 7: allstop.v1.DebugEvent.logs:type_name -> allstop.v1.LogSegment
 	2,  // 8: allstop.v1.DebugEvent.ended:type_name -> allstop.v1.BuildStatus
-	25, // 9: allstop.v1.DebugEvent.breakpoint_status:type_name -> allstop.v1.BreakpointStatus
-	18, // 10: allstop.v1.DebugEvent.line_counts:type_name -> allstop.v1.DebugEvent.LineCountsEntry
-	26, // 11: allstop.v1.SetBreakpointsRequest.breakpoints:type_name -> allstop.v1.Breakpoint
-	27, // 12: allstop.v1.ResumeRequest.step_kind:type_name -> allstop.v1.StepKind
-	28, // 13: allstop.v1.ResumeRequest.native_step:type_name -> allstop.v1.NativeHit
-	29, // 14: allstop.v1.MessageList.messages:type_name -> allstop.v1.PendingMessage
-	30, // 15: allstop.v1.QueryThreadRequest.query:type_name -> allstop.v1.Query
-	31, // 16: allstop.v1.ThreadList.threads:type_name -> allstop.v1.ThreadInfo
-	3,  // 17: allstop.v1.BuildService.WatchBuild:input_type -> allstop.v1.WatchBuildRequest
-	1,  // 18: allstop.v1.BuildService.KillBuild:input_type -> allstop.v1.BuildRequest
-	1,  // 19: allstop.v1.BuildService.GetTrace:input_type -> allstop.v1.BuildRequest
-	6,  // 20: allstop.v1.DebugService.Attach:input_type -> allstop.v1.AttachRequest
-	7,  // 21: allstop.v1.DebugService.Detach:input_type -> allstop.v1.DetachRequest
-	9,  // 22: allstop.v1.DebugService.SetBreakpoints:input_type -> allstop.v1.SetBreakpointsRequest
-	5,  // 23: allstop.v1.DebugService.Start:input_type -> allstop.v1.SessionRequest
-	5,  // 24: allstop.v1.DebugService.Pause:input_type -> allstop.v1.SessionRequest
-	11, // 25: allstop.v1.DebugService.Resume:input_type -> allstop.v1.ResumeRequest
-	1,  // 26: allstop.v1.DebugService.GetSnapshot:input_type -> allstop.v1.BuildRequest
-	1,  // 27: allstop.v1.DebugService.Refresh:input_type -> allstop.v1.BuildRequest
-	12, // 28: allstop.v1.DebugService.ListMessages:input_type -> allstop.v1.ListMessagesRequest
-	14, // 29: allstop.v1.DebugService.QueryThread:input_type -> allstop.v1.QueryThreadRequest
-	15, // 30: allstop.v1.DebugService.RestartThread:input_type -> allstop.v1.RestartThreadRequest
-	1,  // 31: allstop.v1.DebugService.ListThreads:input_type -> allstop.v1.BuildRequest
-	1,  // 32: allstop.v1.DebugService.GetProgram:input_type -> allstop.v1.BuildRequest
-	4,  // 33: allstop.v1.BuildService.WatchBuild:output_type -> allstop.v1.BuildProgress
-	2,  // 34: allstop.v1.BuildService.KillBuild:output_type -> allstop.v1.BuildStatus
-	32, // 35: allstop.v1.BuildService.GetTrace:output_type -> allstop.v1.TraceSegment
-	8,  // 36: allstop.v1.DebugService.Attach:output_type -> allstop.v1.DebugEvent
-	0,  // 37: allstop.v1.DebugService.Detach:output_type -> allstop.v1.Empty
-	10, // 38: allstop.v1.DebugService.SetBreakpoints:output_type -> allstop.v1.SetBreakpointsResponse
-	0,  // 39: allstop.v1.DebugService.Start:output_type -> allstop.v1.Empty
-	23, // 40: allstop.v1.DebugService.Pause:output_type -> allstop.v1.Snapshot
-	0,  // 41: allstop.v1.DebugService.Resume:output_type -> allstop.v1.Empty
-	23, // 42: allstop.v1.DebugService.GetSnapshot:output_type -> allstop.v1.Snapshot
-	23, // 43: allstop.v1.DebugService.Refresh:output_type -> allstop.v1.Snapshot
-	13, // 44: allstop.v1.DebugService.ListMessages:output_type -> allstop.v1.MessageList
-	33, // 45: allstop.v1.DebugService.QueryThread:output_type -> allstop.v1.QueryResult
-	0,  // 46: allstop.v1.DebugService.RestartThread:output_type -> allstop.v1.Empty
-	16, // 47: allstop.v1.DebugService.ListThreads:output_type -> allstop.v1.ThreadList
-	34, // 48: allstop.v1.DebugService.GetProgram:output_type -> allstop.v1.Program
-	33, // [33:49] is the sub-list for method output_type
-	17, // [17:33] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	26, // 9: allstop.v1.DebugEvent.breakpoint_status:type_name -> allstop.v1.BreakpointStatus
+	9,  // 10: allstop.v1.DebugEvent.hit_locals:type_name -> allstop.v1.HitLocals
+	19, // 11: allstop.v1.DebugEvent.line_counts:type_name -> allstop.v1.DebugEvent.LineCountsEntry
+	27, // 12: allstop.v1.HitLocals.result:type_name -> allstop.v1.QueryResult
+	28, // 13: allstop.v1.SetBreakpointsRequest.breakpoints:type_name -> allstop.v1.Breakpoint
+	29, // 14: allstop.v1.ResumeRequest.step_kind:type_name -> allstop.v1.StepKind
+	30, // 15: allstop.v1.ResumeRequest.native_step:type_name -> allstop.v1.NativeHit
+	31, // 16: allstop.v1.MessageList.messages:type_name -> allstop.v1.PendingMessage
+	32, // 17: allstop.v1.QueryThreadRequest.query:type_name -> allstop.v1.Query
+	33, // 18: allstop.v1.ThreadList.threads:type_name -> allstop.v1.ThreadInfo
+	3,  // 19: allstop.v1.BuildService.WatchBuild:input_type -> allstop.v1.WatchBuildRequest
+	1,  // 20: allstop.v1.BuildService.KillBuild:input_type -> allstop.v1.BuildRequest
+	1,  // 21: allstop.v1.BuildService.GetTrace:input_type -> allstop.v1.BuildRequest
+	6,  // 22: allstop.v1.DebugService.Attach:input_type -> allstop.v1.AttachRequest
+	7,  // 23: allstop.v1.DebugService.Detach:input_type -> allstop.v1.DetachRequest
+	10, // 24: allstop.v1.DebugService.SetBreakpoints:input_type -> allstop.v1.SetBreakpointsRequest
+	5,  // 25: allstop.v1.DebugService.Start:input_type -> allstop.v1.SessionRequest
+	5,  // 26: allstop.v1.DebugService.Pause:input_type -> allstop.v1.SessionRequest
+	12, // 27: allstop.v1.DebugService.Resume:input_type -> allstop.v1.ResumeRequest
+	1,  // 28: allstop.v1.DebugService.GetSnapshot:input_type -> allstop.v1.BuildRequest
+	1,  // 29: allstop.v1.DebugService.Refresh:input_type -> allstop.v1.BuildRequest
+	13, // 30: allstop.v1.DebugService.ListMessages:input_type -> allstop.v1.ListMessagesRequest
+	15, // 31: allstop.v1.DebugService.QueryThread:input_type -> allstop.v1.QueryThreadRequest
+	16, // 32: allstop.v1.DebugService.RestartThread:input_type -> allstop.v1.RestartThreadRequest
+	1,  // 33: allstop.v1.DebugService.ListThreads:input_type -> allstop.v1.BuildRequest
+	1,  // 34: allstop.v1.DebugService.GetProgram:input_type -> allstop.v1.BuildRequest
+	4,  // 35: allstop.v1.BuildService.WatchBuild:output_type -> allstop.v1.BuildProgress
+	2,  // 36: allstop.v1.BuildService.KillBuild:output_type -> allstop.v1.BuildStatus
+	34, // 37: allstop.v1.BuildService.GetTrace:output_type -> allstop.v1.TraceSegment
+	8,  // 38: allstop.v1.DebugService.Attach:output_type -> allstop.v1.DebugEvent
+	0,  // 39: allstop.v1.DebugService.Detach:output_type -> allstop.v1.Empty
+	11, // 40: allstop.v1.DebugService.SetBreakpoints:output_type -> allstop.v1.SetBreakpointsResponse
+	0,  // 41: allstop.v1.DebugService.Start:output_type -> allstop.v1.Empty
+	24, // 42: allstop.v1.DebugService.Pause:output_type -> allstop.v1.Snapshot
+	0,  // 43: allstop.v1.DebugService.Resume:output_type -> allstop.v1.Empty
+	24, // 44: allstop.v1.DebugService.GetSnapshot:output_type -> allstop.v1.Snapshot
+	24, // 45: allstop.v1.DebugService.Refresh:output_type -> allstop.v1.Snapshot
+	14, // 46: allstop.v1.DebugService.ListMessages:output_type -> allstop.v1.MessageList
+	27, // 47: allstop.v1.DebugService.QueryThread:output_type -> allstop.v1.QueryResult
+	0,  // 48: allstop.v1.DebugService.RestartThread:output_type -> allstop.v1.Empty
+	17, // 49: allstop.v1.DebugService.ListThreads:output_type -> allstop.v1.ThreadList
+	35, // 50: allstop.v1.DebugService.GetProgram:output_type -> allstop.v1.Program
+	35, // [35:51] is the sub-list for method output_type
+	19, // [19:35] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_build_api_proto_init() }
@@ -1570,6 +1668,7 @@ func file_allstop_v1_build_api_proto_init() {
 		(*DebugEvent_Notice)(nil),
 		(*DebugEvent_Ended)(nil),
 		(*DebugEvent_BreakpointStatus)(nil),
+		(*DebugEvent_HitLocals)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1577,7 +1676,7 @@ func file_allstop_v1_build_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_build_api_proto_rawDesc), len(file_allstop_v1_build_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

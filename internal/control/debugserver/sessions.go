@@ -68,7 +68,11 @@ func (s *Server) Attach(ctx context.Context, user string, request *pb.AttachRequ
 	if err := s.runAfterSave(ctx, attached.savedVersion, func() error { return s.openStream(attached, stream) }); err != nil {
 		return err
 	}
-	return s.forwardEvents(ctx, stream, send)
+	locals := &localsSender{server: s, session: attached, stream: stream, user: user, count: request.LocalCount}
+	return s.forwardEvents(ctx, stream, func(event *pb.DebugEvent) error {
+		locals.startQuery(ctx, event.GetStopped())
+		return send(event)
+	})
 }
 
 // Detach ends a session, if it exists. After the last one the build resumes, unless it is held.

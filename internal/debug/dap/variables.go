@@ -14,7 +14,7 @@ import (
 )
 
 // pageSize bounds the variables of one response. A larger range is split into range nodes.
-const pageSize = 1000
+const pageSize = debugger.PageSize
 
 // variableKey names a value, or the range of count children of it from start.
 type variableKey struct {

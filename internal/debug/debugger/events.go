@@ -165,7 +165,7 @@ func (s mergedEventStream) Recv() (*pb.DebugEvent, error) {
 
 // receiveEvents reads one connection's stream. It returns nil only if the build has ended.
 func (e *eventStream) receiveEvents(ctx context.Context, connection grpc.ClientConnInterface) error {
-	request := &pb.AttachRequest{Build: e.session.GetBuild(), Session: e.session.id, Logs: true}
+	request := &pb.AttachRequest{Build: e.session.GetBuild(), Session: e.session.id, Logs: true, LocalCount: PageSize}
 	stream, err := pb.NewDebugServiceClient(connection).Attach(ctx, request)
 	if err != nil {
 		return err
@@ -279,6 +279,10 @@ func (e *eventStream) handleEvent(event *pb.DebugEvent) {
 	case *pb.DebugEvent_BreakpointStatus:
 		if status := e.session.translateStatus(kind.BreakpointStatus); status != nil {
 			e.handle(Event{Kind: EventBreakpointStatus, BreakpointStatus: status})
+		}
+	case *pb.DebugEvent_HitLocals:
+		if stop := e.session.GetStop(); stop != nil {
+			stop.storeHitLocals(kind.HitLocals)
 		}
 	case *pb.DebugEvent_Ended:
 		e.handleEnd(kind.Ended)

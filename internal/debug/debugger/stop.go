@@ -118,6 +118,7 @@ type Stop struct {
 	queries  cache[queryKey, *pb.QueryResult]
 	messages cache[uint32, []*pb.PendingMessage]
 	native   nativeStacks
+	locals   hitLocals
 
 	// dump is nil unless queries read a dump instead of the nodes.
 	dump        *dump.Dump

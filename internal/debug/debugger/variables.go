@@ -163,6 +163,9 @@ func (s *Stop) runQuery(ctx context.Context, selector Selector, query *pb.Query)
 	if s.dump != nil || s.IsInPast(thread.ID) {
 		return s.replayQuery(ctx, query)
 	}
+	if s.isHitLocalsQuery(query) {
+		return s.queryHitLocals(ctx, query)
+	}
 	return s.queryNode(ctx, query)
 }
 
