@@ -11,3 +11,5 @@ Ids: core-40. Tier 2. Status: open
 **Fix.** None. The fix of core-44 was tried: freeze a long replay, and list the thread as queued without a stack. The stop was then complete, but `refresh` could no longer show the restarted thread at its checkpoint, which `TestRestartedThreadIsNotShownBeforeItsCheckpoint` requires. It was undone for restarts. Meeting both needs a checkpoint that restores the interpreter without a replay.
 
 **Test.** `TestStopIsCompleteDuringReplayToACheckpoint` in `test/stops`, an expected failure.
+
+**Closed.** Fixed by [logged positions and the budget of replays](../replay-task.md), which names the test.

@@ -15,3 +15,5 @@ Refusing to move a thread that has computed much was rejected: it would wait for
 **Test.** `TestMovedThreadStopsWithoutShowingEarlierValues` in `test/stops`. Its expected failure first required the missing stack that it reported, so it could not observe a fix. It now checks the values of every thread that has frames, and ends without the failure if no replay hides a stack in 30 threads.
 
 **Cost.** A stop during a longer replay has no stack or variables for that thread. The first reproduction assumed that every stopped thread has a frame, and had to be changed to skip one that has none. An independent check found that assumption right, so the missing stack stays open, as an expected failure in that test.
+
+**Closed.** Fixed by [logged positions and the budget of replays](../replay-task.md), which names the test.

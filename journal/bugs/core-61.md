@@ -17,3 +17,5 @@ Ids: core-61. Tier 2. Status: partly fixed (unless a third of the heap limit is 
 **Left.** A replay ends at the thread's last call, where a value that it dropped later may be alive. To complete the stop, all those values must be in memory at once, which could fail the build.
 A stopped thread therefore keeps its reservation if a third of the heap limit is in use, and the stop then stays partial until the resume.
 `TestRecoveredThreadsThatDroppedALargeValueCompleteAStop` is expected to fail, and requires that the build succeeds.
+
+**Closed.** Fixed by [logged positions and the budget of replays](../replay-task.md), which names the test.

@@ -11,3 +11,5 @@ Ids: threads-36. Tier 2. Status: open
 **Not attempted.** Reserving the sum of small allocations. It changes the scheduling of every replay, and there was no time to test that.
 
 **Test.** `TestRecoveredThreadsWithManySmallTemporariesStayWithinTheHeap` (test/memory) is expected to fail.
+
+**Closed.** Fixed by [logged positions and the budget of replays](../replay-task.md), which names the test.
