@@ -192,6 +192,8 @@ These describe designs that have been replaced. Their measurements explain why.
 | [handover](handover.md) | Threads leave a live node without a gap |
 | [group-failures](group-failures.md) | Copies that survive two nodes, a zone or all spot nodes |
 | [log-quorums](log-quorums.md) | Where event logs live |
+| [recovery-time](recovery-time.md) | The waits before a recovery, and its times after a zone is lost |
+| [replay-task](replay-task.md) | Logged positions, so that no stop waits for a replay, and a memory budget for replays |
 | [native-breakpoints](native-breakpoints.md) | Breakpoints in native code |
 | [first-failure](first-failure.md) | Stops at crashes, core files without a second run, and repeated tests |
 | [forced-sigtrap](forced-sigtrap.md) | Traps that keep a program's mask and handler of `SIGTRAP` |

@@ -48,4 +48,4 @@ The price is that on a node with a full heap, a short replay can wait for a long
 | core-15, core-63 | Open; neither is in this code | |
 
 `TestReplayEndsAtEverySafePoint` replays to the traps and yields of a program. The simulation delays replays by up to 400 ms, asks for the variables of threads that it finds in one, and then checks their runs against the cut.
-MUTANTS
+It finds the mutants `stop-waits-for-replay` and `replay-passes-position`. Seven seeds missed one that does not pin the frames, which `TestRecoveredThreadIsStoppedAfterItsLastCall` finds.

@@ -17,3 +17,5 @@ Showing such a thread as `unconfirmed` was rejected: the stop would be as partia
 **Cost.** None.
 
 **Closed.** A lagging node now [hands its shards over](../handover.md), so their threads are never `lost`, and the test asserts a complete stop. The share of partial stops on 100 starved nodes was not measured again.
+
+One run on 32 nodes with 15% of a core each, at a fifth of the load on a busy host, had 1 partial stop in 48, with late nodes but no lost thread and no dead node.

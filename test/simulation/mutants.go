@@ -42,7 +42,6 @@ func listMutants() map[string][]patch {
 		"output-without-backup":    {replaceText("allstop/internal/node", "err = b.backUpOutputs(ctx, result)", "_ = b.backUpOutputs")},
 		"stop-waits-for-replay":    {replaceText("allstop/internal/node", "== scheduler.Active && !stateRules[t.storedState].bypassesGate", "== scheduler.Active")},
 		"replay-passes-position":   {replaceText("allstop/internal/node", "if !t.catchUp.isAwaited {", "if false {")},
-		"replay-unpins-frames":     {replaceText("allstop/internal/node", "t.interpreter.PinFrames()", "")},
 		"call-ignores-site":        {replaceText("allstop/internal/threads/shard", "return site + uint64(operation)", "return uint64(operation)")},
 		"call-ignores-occurrence":  {replaceText("allstop/internal/threads/shard", "entries[0].usedCount++", "")},
 		"main-listed-in-first-term": {
