@@ -36,4 +36,4 @@
 The host has 32 cores. Three runs missed 6 s, at load averages above 300, when an ordinary lap took 1 to 2 s. In the one at 317, the logs show every shard recovered after 4.2 s.
 
 The verdict takes 4 s of each. Beyond what is tolerated, 40 of 60 nodes without zones failed the builds after 30.4 to 31.0 s, against 40.1 to 40.7 s before. With all 60 dead it took 37.9 to 38.2 s, since no node can store the log. A failover during the wait begins it again.
-Separate machines were not used.
+The silent spot nodes and the two rows with a coordinator ran before the changes above. Separate machines were not used.
