@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"math"
 	"slices"
 
 	"allstop/internal/base/ids"
@@ -41,7 +40,7 @@ func (s *Shard) SwitchLog() []byte {
 func (s *Shard) GetImageIndex() uint64 { return s.imageIndex }
 
 // ActivateLog declares that recovery will read the present event log.
-func (s *Shard) ActivateLog() Effects { return s.BeginJointCommits(math.MaxUint64) }
+func (s *Shard) ActivateLog() Effects { return s.BeginJointCommits(^uint64(0)) }
 
 // CommitPreviousRecords raises the argument of BeginJointCommits.
 func (s *Shard) CommitPreviousRecords(index uint64) Effects {
