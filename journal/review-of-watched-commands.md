@@ -43,6 +43,7 @@ These were judged by reasoning.
 
 `TestStormThatATreeWakesIsOneEpoch` accepted every split after a used budget, and so any defect that always uses it up. It now also requires one build of five without a split.
 `TestCommandSucceedsDespiteAShortageThatNoCheckHasSeen` still makes the write fail on a disk without the tmpfs, by reading.
+The tests that had waited for `TracerPid`, and the changes to `removalAfterNinja`, `TestFirstControllerWithAnOldDiskAcceptsNoBuildAlone` and `TestExcludedSourceReachesNeitherGDBNorAReport`, were read too, and assert as much as before.
 
 ## Reproductions that expect something else
 
