@@ -14,7 +14,7 @@ func TestStateMachinesArePure(t *testing.T) {
 	allowedImports := []string{
 		"allstop/internal/base/ids", "allstop/internal/base/limits", "allstop/internal/base/pb", "allstop/internal/stop/snapshot", "allstop/internal/threads/tieredlog",
 		"github.com/klauspost/compress/s2", "hash/crc32", "sort", "google.golang.org/protobuf/encoding/protowire",
-		"bytes", "cmp", "crypto/sha256", "encoding/binary", "errors", "fmt", "hash/fnv", "iter", "maps", "slices", "strings", "time",
+		"bytes", "cmp", "crypto/sha256", "encoding/binary", "errors", "fmt", "hash/fnv", "iter", "maps", "math", "slices", "strings", "time",
 	}
 	impure := regexp.MustCompile(`time\.(Now|Since|Until|Sleep|After|Tick|New)|fmt\.(Print|Fprint)|(?m)^\s*go `)
 	packages := loadPackages(t)
