@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -154,7 +155,11 @@ With --json, each line is {"thread", "thread_name", "node", "time_ms", "text"}.`
 		}
 		// The writer keeps its first error, which the last Flush returns.
 		writer := bufio.NewWriter(app.Stdout)
+		var lossErr error
 		_, err := pool.WatchBuild(ctx, &pb.WatchBuildRequest{Build: build, Logs: true, Follow: follow}, func(progress *pb.BuildProgress) {
+			if progress.LogLoss != "" && lossErr == nil {
+				lossErr = errors.New(progress.LogLoss)
+			}
 			for _, line := range progress.Lines {
 				if app.json {
 					_ = writeJSON(writer, logListing{line.Thread, line.ThreadName, line.Node, time.Duration(line.ClockNs).Milliseconds(), string(line.Text)})
@@ -164,7 +169,7 @@ With --json, each line is {"thread", "thread_name", "node", "time_ms", "text"}.`
 			}
 			_ = writer.Flush()
 		})
-		return cmp.Or(err, writer.Flush())
+		return cmp.Or(err, writer.Flush(), lossErr)
 	})
 	command.Flags().BoolVarP(&follow, "follow", "f", false, "keep printing until the build has ended")
 	app.addJSONFlag(command)

@@ -98,6 +98,9 @@ func (p *progressPrinter) handleProgress(progress *pb.BuildProgress, now time.Ti
 		p.status = progress.Status
 	}
 	var text strings.Builder
+	if progress.LogLoss != "" {
+		text.WriteString("allstop: lines are missing here: " + safetext.EscapeLine(progress.LogLoss) + "\n")
+	}
 	for _, line := range progress.Lines {
 		if p.isNinjaBuild {
 			text.WriteString(formatOutput(string(line.Text)))

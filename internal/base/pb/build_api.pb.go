@@ -419,7 +419,9 @@ type BuildProgress struct {
 	// Absent if unchanged. A status with an end follows the last line.
 	Status *BuildStatus `protobuf:"bytes,2,opt,name=status" json:"status,omitempty"`
 	// Records may be repeated. A span of kind TRUNCATION replaces those that cannot be read.
-	Spans         []*SpanBatch `protobuf:"bytes,3,rep,name=spans" json:"spans,omitempty"`
+	Spans []*SpanBatch `protobuf:"bytes,3,rep,name=spans" json:"spans,omitempty"`
+	// Says which part of the log no node has. The later lines follow. A new stream repeats it.
+	LogLoss       string `protobuf:"bytes,4,opt,name=log_loss,json=logLoss" json:"log_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,6 +475,13 @@ func (x *BuildProgress) GetSpans() []*SpanBatch {
 		return x.Spans
 	}
 	return nil
+}
+
+func (x *BuildProgress) GetLogLoss() string {
+	if x != nil {
+		return x.LogLoss
+	}
+	return ""
 }
 
 type SessionRequest struct {
@@ -1445,11 +1454,12 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\tis_client\x18< \x01(\bR\bisClient\x1aE\n" +
 	"\x17ReceivedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x98\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb3\x01\n" +
 	"\rBuildProgress\x12)\n" +
 	"\x05lines\x18\x01 \x03(\v2\x13.allstop.v1.LogLineR\x05lines\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.allstop.v1.BuildStatusR\x06status\x12+\n" +
-	"\x05spans\x18\x03 \x03(\v2\x15.allstop.v1.SpanBatchR\x05spans\"@\n" +
+	"\x05spans\x18\x03 \x03(\v2\x15.allstop.v1.SpanBatchR\x05spans\x12\x19\n" +
+	"\blog_loss\x18\x04 \x01(\tR\alogLoss\"@\n" +
 	"\x0eSessionRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\"\xb8\x01\n" +

@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -11,6 +13,7 @@ import (
 
 	"allstop/internal/base/pb"
 	"allstop/internal/net/transport"
+	"allstop/internal/store/artifact"
 	"allstop/internal/threads/trace"
 )
 
@@ -63,13 +66,21 @@ func newWatcher(store messageStore, request *pb.WatchBuildRequest, send func(*pb
 	return &watcher{store: store, send: send, logpointIDs: request.LogpointIds, receivedCounts: maps.Collect(maps.All(request.ReceivedLineCounts))}
 }
 
+// sendNewLines reports a lost segment and goes on, since neither the later lines nor the build's result depend on it.
 func (w *watcher) sendNewLines(ctx context.Context, log buildLog) error {
 	readSegment := func(ref *pb.ArtifactRef) ([]*pb.LogLine, error) {
 		segment := &pb.LogSegment{}
-		if err := w.store.readMessage(ctx, ref, segment, "log segment", logFormatVersion); err != nil {
-			return nil, status.Errorf(getReadErrorCode(err), "read part %d of the build's log: %v", w.logCursor.segmentCount+1, err)
+		err := w.store.readMessage(ctx, ref, segment, "log segment", logFormatVersion)
+		if err == nil {
+			return segment.Lines, nil
 		}
-		return segment.Lines, nil
+		text := fmt.Sprintf("read part %d of the build's log: %v", w.logCursor.segmentCount+1, err)
+		if !errors.Is(err, artifact.ErrLost) {
+			return nil, status.Error(getReadErrorCode(err), text)
+		}
+		// The segment's length is unknown, so the cursor returns to the start of the next one. sendLines omits repetitions.
+		w.logCursor.elementCount = 0
+		return nil, w.send(&pb.BuildProgress{LogLoss: text})
 	}
 	log.tail = log.tail[:log.savedTailCount]
 	return log.sendElements(&w.logCursor, readSegment, w.sendLines)

@@ -260,7 +260,12 @@ func (e *eventStream) repeatResume(ctx context.Context, resume *resumeRequest, s
 func (e *eventStream) recoverLines(ctx context.Context) {
 	request := &pb.WatchBuildRequest{Build: e.session.GetBuild(), Logs: true, ReceivedLineCounts: maps.Clone(e.lineCounts), LogpointIds: e.session.listLogpointIDs()}
 	request.IncludesHeldLines = true
-	_, err := e.session.pool.WatchBuild(ctx, request, func(progress *pb.BuildProgress) { e.handleLines(progress.Lines) })
+	_, err := e.session.pool.WatchBuild(ctx, request, func(progress *pb.BuildProgress) {
+		if progress.LogLoss != "" {
+			e.handle(Event{Kind: EventNotice, Text: "Log lines may be missing here: " + progress.LogLoss})
+		}
+		e.handleLines(progress.Lines)
+	})
 	if err != nil {
 		e.handle(Event{Kind: EventNotice, Text: "Log lines may be missing here; `allstop logs` has all of them."})
 	}
