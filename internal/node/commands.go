@@ -21,6 +21,9 @@ func (t *threadRun) runJob(request *pb.CommandRequest, forceReason string) (resu
 	if err := t.passGate(pb.Activity_ACTIVITY_CODE); err != nil {
 		return nil, err
 	}
+	if err := t.checkCrashCount(); err != nil {
+		return nil, err
+	}
 	if !executor.FitsNode(b.node.record, request) {
 		return nil, t.moveToLargerNode(request)
 	}

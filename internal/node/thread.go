@@ -196,10 +196,19 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 
 // getStartError returns why the thread must fail instead of running, or "".
 func (t *thread) getStartError() string {
-	if t.image.StartError == "" && t.image.CrashCount >= maxCrashCount {
-		return fmt.Sprintf("%d nodes in a row failed while they ran this thread at the same point", t.image.CrashCount)
+	// The code of a Ninja or test build is Allstop's own. Only its commands can crash a node, so runJob does the check.
+	if err := t.checkCrashCount(); err != nil && t.image.StartError == "" && t.build.source.GetTargetMap() == nil {
+		return err.Error()
 	}
 	return t.image.StartError
+}
+
+// checkCrashCount returns an error if the thread is taken to be the cause of its nodes' failures.
+func (t *thread) checkCrashCount() error {
+	if t.image.CrashCount >= maxCrashCount {
+		return fmt.Errorf("%d nodes in a row failed while they ran this thread at the same point", t.image.CrashCount)
+	}
+	return nil
 }
 
 // failWithoutRunning stops for a debugger, as any failure does. Retries do not apply. It returns nil
