@@ -261,3 +261,51 @@ func TestKillEndsAProcessThatIsHeldAtItsSanitizerReport(t *testing.T) {
 		})
 	}
 }
+
+func TestStaticSanitizerRuntimeLeavesACoreFile(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "clang", "ctest", "gdb")
+	directory, cluster := writeFiles(t, map[string]string{"fault.c": faultProgram, "CTestTestfile.cmake": `
+add_test(on_node ./asan use)
+add_test(on_client ./asan use)
+add_test(clean ./asan pass)
+set_tests_properties(on_client clean PROPERTIES ` + onClient + `)
+`}), harness.BorrowCluster(t)
+	if output, err := exec.Command("clang", "-g", "-fsanitize=address", directory+"/fault.c", "-o", directory+"/asan").CombinedOutput(); err != nil {
+		t.Skipf("clang has no sanitizer runtime: %s", output)
+	}
+	result := runWithoutCoreFiles(t, cluster, directory, "", "test", "-C", directory, "--json")
+	require.Contains(t, result.Stderr, "1 passed, 2 failed")
+	for _, name := range []string{"on_node", "on_client"} {
+		output := runWithoutCoreFiles(t, cluster, directory, "thread "+name+"\nframe function fail\nprint evidence\n", "debug", "--attach", harness.DecodeJSON[dapclient.Build](t, result.Stdout).Build)
+		require.Contains(t, output.Stdout, "$1 = 4242", output.Stderr)
+	}
+}
+
+func TestCommandCrashesAgainAfterTheDeathOfItsNode(t *testing.T) {
+	t.Parallel()
+	directory, cluster, ctx := buildFaultProject(t), harness.StartCluster(t, 4, "--controllers", "1"), harness.NewContext(t)
+	require.NoError(t, os.WriteFile(directory+".star", []byte(`
+def main():
+    run_command(["./plain", "segv"], inputs = {"plain": get_source("build/plain")})
+`), 0o644))
+	adapter := cluster.StartAdapter()
+	require.NoError(t, adapter.BeginSession(ctx, "launch", dapclient.Object{"program": directory + ".star"}, func() error { return nil }))
+	_, err := adapter.WaitForStop(ctx)
+	require.NoError(t, err)
+	snapshot := harness.WaitForCompleteSnapshot(t, adapter)
+	cluster.KillMember(snapshot.Threads[0].Node)
+	require.NoError(t, adapter.ContinueBuild(ctx, 1))
+	stop, err := adapter.WaitForStop(ctx)
+	for err == nil && stop.Epoch == snapshot.Epoch {
+		stop, err = adapter.WaitForStop(ctx)
+	}
+	require.NoError(t, err)
+	require.Contains(t, stop.Text, "has received SIGSEGV")
+	harness.WaitForCompleteSnapshot(t, adapter)
+	frames, err := adapter.GetStack(ctx, 1)
+	require.NoError(t, err)
+	value, err := adapter.EvaluateExpression(ctx, frames[0].Id, "evidence")
+	require.NoError(t, err)
+	require.Equal(t, "4242", value)
+}

@@ -38,9 +38,11 @@ func TestFirstReportOfARecoveringSanitizerStopsInItsFrame(t *testing.T) {
 	t.Parallel()
 	harness.SkipWithoutPrograms(t, "ctest", "gdb")
 	for name, test := range map[string]struct{ compilation, text, summary string }{
-		"race":           {"cc -fsanitize=thread", "ThreadSanitizer: data race", "0 passed, 1 failed"},
-		"overflow":       {"cc -fsanitize=undefined", "undefined behavior", "1 passed, 0 failed"},
-		"fatal overflow": {"cc -fsanitize=undefined -fno-sanitize-recover", "undefined behavior", "0 passed, 1 failed"},
+		"race":            {"cc -fsanitize=thread", "ThreadSanitizer: data race", "0 passed, 1 failed"},
+		"static race":     {"clang -fsanitize=thread", "ThreadSanitizer: data race", "0 passed, 1 failed"},
+		"static overflow": {"clang -fsanitize=undefined -fno-sanitize-recover=all", "undefined behavior", "0 passed, 1 failed"},
+		"overflow":        {"cc -fsanitize=undefined", "undefined behavior", "1 passed, 0 failed"},
+		"fatal overflow":  {"cc -fsanitize=undefined -fno-sanitize-recover", "undefined behavior", "0 passed, 1 failed"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			harness.SkipWithoutPrograms(t, strings.Fields(test.compilation)[0])
@@ -49,8 +51,8 @@ add_test(on_node sh -c "./report && true")
 add_test(on_client ./report)
 set_tests_properties(on_client PROPERTIES ` + onClient + `)
 `}), harness.BorrowCluster(t)
-			runScript(t, directory, test.compilation+" -g -pthread report.c -o report")
-			if output, _ := exec.Command(directory + "/report").CombinedOutput(); !strings.Contains(string(output), "report.c:8") {
+			probe := exec.Command("sh", "-c", "cd \"$0\" && "+test.compilation+" -g -pthread report.c -o report && ./report", directory)
+			if output, _ := probe.CombinedOutput(); !strings.Contains(string(output), "Sanitizer: data race") && !strings.Contains(string(output), "runtime error") {
 				t.Skipf("this sanitizer does not work on this host: %.300s", output)
 			}
 			for _, selected := range []string{"on_node", "on_client"} {

@@ -3,6 +3,7 @@
 package suites_test
 
 import (
+	"net"
 	"os"
 	"strings"
 	"testing"
@@ -127,4 +128,19 @@ func TestInvalidRepetitionIsRefused(t *testing.T) {
 		require.Equal(t, 2, result.ExitCode, arguments)
 		require.Contains(t, result.Stderr, expected)
 	}
+}
+
+func TestRunsThatShareTheNetworkOfANodeAreSequential(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "perl")
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	require.NoError(t, listener.Close())
+	directory := configureCMake(t, `script(binds "perl ../bind.pl")`)
+	script := `use IO::Socket::INET; my $server = IO::Socket::INET->new(LocalAddr => "` + listener.Addr().String() + `", Listen => 1) or die $!; select(undef, undef, undef, 0.2);`
+	require.NoError(t, os.WriteFile(directory+"/../bind.pl", []byte(script), 0o644))
+	result := harness.BorrowCluster(t).RunAllstop("test", "-C", directory, "--json", "--label", "os=linux", "--repeat", "until-fail:6")
+	actual := harness.DecodeJSON[summary](t, result.RequireSuccess(t))
+	require.Equal(t, map[string]int{"binds": 6}, getRunCounts(actual))
+	require.NotEmpty(t, actual.Result.Tests[0].Node, result.Stderr)
 }
