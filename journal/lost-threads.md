@@ -30,7 +30,8 @@ It only follows a failure beyond those that the logs tolerate.
 - **Failures are the client's to keep.** The coordinator forgets the failed threads, because it cannot tell a collected failure from a real one once `main` is gone. The new `main` fails with their texts.
 - **A retired shard takes part in stops as an empty shard of the client.** A member that has never opened a shard already reports it as empty, so the epoch protocol is unchanged.
   I first gave those shards to the owner of `main`. A handover of `main` during a stop would then have shown them as lost.
-- **The table of targets is uploaded again,** since a later debugger reads it from the nodes. The new `main` waits for that: an upload in the background lost the race with the end of a short build. Segments of a long log and of the trace cannot be recomputed, and stay lost.
+- **The table of targets is uploaded again,** since a later debugger reads it from the nodes. The new `main` waits for that: an upload in the background lost the race with the end of a short build. Segments of a long log and of the trace cannot be recomputed, and stay lost. At first `wait` then exited with 3 for a build that had succeeded; a watcher now reports the gap and goes on (`TestLostPartOfTheLogHidesNeitherTheResultNorTheOtherLines`).
+- **Only commands count as the cause of crashes.** `main` and the threads of local commands run Allstop's own code, so the limit of five crashes in a row is checked before a command, not before the thread. The edge then runs on the client (`TestEdgeWhoseNodesKeepCrashingRunsOnTheClient`). For `main` only a unit test reaches the limit, because each wait resets its count.
 - **A lost history counts too.** A long history of `main` is in synced artifacts. A node that cannot read or store one reports that as a loss, which restarts the threads. Only a unit test of the coordinator covers this.
 - **The client asks for this in the build's options.** At first any build with a client agent was restarted, which the simulation showed to be wrong for programs that have state of their own.
 - **Labels wait.** A node that leaves takes its labels out of the registry, which used to fail each new thread. The client has checked them at the start.

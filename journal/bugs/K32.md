@@ -18,4 +18,4 @@ A replay takes as long as the computation since the last `continue_as`. Freezing
 **Cost.** None.
 
 **Closed.** A replay no longer delays a stop, since [its position is logged](../replay-task.md). The part about packet loss is impossible. In one run a node's report and its retransmissions are lost for 300 ms; in another
-the directive is lost, and its threads run. The coordinator has received the same in both, must announce a stop by then, and may show the threads as stopped only in the first. It takes the safe side. This argument awaits an independent check.
+the directive is lost, and its threads run. The coordinator has received the same in both, must announce a stop by then, and may show the threads as stopped only in the first. It takes the safe side. Checked by an independent model: duplicated packets would make such stops rarer, but no finite number of them rules the two runs out.

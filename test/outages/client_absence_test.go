@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
+	"allstop/test/harness/knownbug"
 )
 
 // The default outlasts the keepalive of the connections, which takes 50 s.
@@ -98,6 +99,23 @@ func TestStopsOutlastAFailoverDuringTheSleep(t *testing.T) {
 		time.Sleep(*absenceDuration)
 	})
 	finishStops(t, stops)
+}
+
+func TestStopIsCompleteAgainOnceItsClientHasWoken(t *testing.T) {
+	t.Parallel()
+	pool, w := harness.StartPool(t, nil, make([][]string, 4)), newNinjaWorkload(t)
+	client, build := startWorkload(t, pool.Client, w)
+	pool.Client.PauseBuild(build)
+	debugger := startProcess(t, pool.Client, "debug", "--attach", build)
+	debugger.waitForOutput("Paused")
+	pids := listClientProcesses(t, client.command.Process.Pid)
+	signalProcesses(t, pids, syscall.SIGSTOP)
+	harness.WaitUntil(t, "the stop is partial", func() bool { return !pool.Client.InspectBuild(build).Complete })
+	signalProcesses(t, pids, syscall.SIGCONT)
+	debugger.waitForOutput("The client of the build has confirmed the stop late")
+	isComplete := pool.Client.InspectBuild(build).Complete
+	pool.Client.WaitForCompleteStop(build)
+	knownbug.ExpectFailure(t, "groups-1", true, isComplete)
 }
 
 // runningClient is a build that waits for the file "open".

@@ -111,7 +111,7 @@ func (p *pool) recordPairLosses(pair []*member) {
 // copies on two nodes that failed together, and its command has given another digest.
 func (p *pool) isPairLoss(buildError string) bool {
 	for digest := range p.pairLosses {
-		if strings.Contains(buildError, digest[:12]) && strings.Contains(buildError, "lost") {
+		if strings.Contains(buildError, digest[:12]) && strings.Contains(buildError, "exited with code 0 and did not produce the same digest") {
 			return true
 		}
 	}

@@ -1,0 +1,13 @@
+# groups-1: a stop stays partial after its client has slept
+
+Ids: groups-1. Tier 3. Status: open
+
+**Found by** the model that made stops outlast a sleep. An independent model reproduced it.
+
+**Symptom.** A Ninja or test build is stopped while a local command runs. After the client's sleep, the thread of that command is still `unreachable`, and the console asks for `refresh`.
+
+**Cause.** Silence makes a new revision, but the return of a member does not: a revision rises only for a failure, a handover or a request.
+
+**Attempt.** Each session refreshed by itself, which broke that rule in the fault suite ([absent-clients](../absent-clients.md#the-same-stop-afterwards)). A fix has to change the rule, and should treat returning nodes alike.
+
+**Test.** `TestStopIsCompleteAgainOnceItsClientHasWoken` (test/outages), expected to fail.
