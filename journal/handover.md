@@ -33,6 +33,22 @@ The simulation showed that as a partial stop in 6 of 48 seeds, each with about 2
 | Admit new commands during a drain | Rejected on paper: a busy node would never be idle. Waiting threads are offered to load balancing instead. One that cannot move waits for the slowest running command. |
 | Remove every departed node at once | Rejected: a spawn with its labels would fail during the reboot of the only such node, and a drained node would return undrained. |
 
+## Measurements
+
+`go test ./test/recovery -run '^$' -bench Departures -benchtime 1x`: 40 nodes on eight cores, for 60 s, with a new node for each that leaves. Four builds pass a counter round 30 threads, run commands, sync artifacts and are paused twice a second; a fifth lane runs Ninja builds.
+The host was shared, with a load average of 150 to 340, so starting a process took up to 3 s. The first figure is from before the joint commits, and the second from after. Each is one run, and the load hides any difference between them.
+
+| Fault | Departures | Failed builds, with Ninja's | Stops with a `lost` thread | Partial stops | A departure, p50 / maximum |
+|---|---|---|---|---|---|
+| None | | 0 of 28, 0 of 22 | 0, 0 | 0 of 184, 0 of 152 | |
+| `SIGTERM` every 2 s | 29 | 0 of 14, 0 of 11 | 0, 0 | 3 of 132, 3 of 100 | 1.8 / 6.3 s, 2.2 / 6.9 s |
+| 10% at once, every 5 s | 44 | 0 of 11, 0 of 10 | 0, 0 | 6 of 98, 11 of 86 | 3.8 / 15 s, 5.1 / 21 s |
+| A drain every 2 s, during pauses of 8 s | 29 | 0 of 14, 0 of 22 | 0, 0 | 0 of 24, 0 of 28 | 2.8 / 7.3 s, 1.4 / 6.0 s |
+
+No build fails, where 8 of 12 and 26 of 30 did. **The target of 99% complete stops is missed on this host,** with 97 to 98% and 87 to 94%. In a further run, three of five partial stops lacked over ten unrelated nodes at once, which points to the host;
+that is not proved, and a quiet one has yet to repeat this. In virtual time all 1,251 stops beside departures were complete. The ring builds took two to three times as long under departures.
+One node of the second run exited without a complete handover; its reason was not recorded. In the further run, such a node had got `SIGTERM` before it had joined.
+
 ## The only large node
 
 The runtime cannot know whether a thread will run another large command ([storage-3](bugs/storage-3.md), [threads-12](bugs/threads-12.md)). It no longer has to: the shard leaves once no such command runs, and returns to the drained node if a thread asks for one.
