@@ -146,6 +146,8 @@ func TestServersRefuseEveryMethodAndLaneToOtherRoles(t *testing.T) {
 		"ProfileService":        {nodeTarget, []identity.Role{controller}},
 		"RegenerationService":   nodeRule,
 		"LineageService":        nodeRule,
+		"HandoverService":       nodeRule,
+		"DepartureService":      nodeSessionRule,
 		"ActionCacheService":    nodeRule,
 		"DumpService":           clientRule,
 		"ClientAgentService":    clientRule,
