@@ -38,6 +38,14 @@ install_conda_program() {
   chmod +x "$TOOLS_DIRECTORY/bin/$installed_name"
 }
 
+# Installs bazel-MAJOR. The package's own script splits arguments, and its embedded helpers do not find their libraries.
+install_bazel() {
+  local version=$1
+  local prefix=$TOOLS_DIRECTORY/conda/bazel-$version name=bazel-${version%%.*}
+  install_conda_program bazel-real "bazel=$version" "$name"
+  printf '#!/usr/bin/env bash\nJAVA_HOME=%q LD_LIBRARY_PATH=%q exec %q "$@"\n' "$prefix/lib/jvm" "$prefix/lib" "$prefix/bin/bazel-real" >"$TOOLS_DIRECTORY/bin/$name"
+}
+
 install_npm_packages() {
   local directory
   for directory in "$@"; do

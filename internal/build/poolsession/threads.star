@@ -1,4 +1,4 @@
-"""The build program of `allstop ninja` and `allstop test`. The client decides what runs, and each edge or test that it starts is a thread.
+"""The build program of `allstop ninja`, `test`, `bazel` and `reapi`. The client decides what runs, and each edge, test or action that it starts is a thread.
 
 protocol.go describes the values that the threads exchange with the client.
 """
@@ -17,6 +17,12 @@ def run_edge(index, is_repetition, rule, command, inputs, implicit_inputs, order
     finish_thread(end)
 
 def run_test(index, is_repetition, name, argv, directory, env, timeout_ms, start):  # buildifier: disable=unused-variable
+    end = take_steps(start, argv, directory)
+    result = end.result  # buildifier: disable=unused-variable
+    finish_thread(end)
+
+# An action is in no table of targets, so its index is -1. A breakpoint on its target or mnemonic is one on this function, with a condition.
+def run_action(index, is_repetition, target, mnemonic, argv, directory, env, timeout_ms, labels, start):  # buildifier: disable=unused-variable
     end = take_steps(start, argv, directory)
     result = end.result  # buildifier: disable=unused-variable
     finish_thread(end)
@@ -71,12 +77,13 @@ def dispatch_threads(first_number, threads, thread_ids):
     Returns:
       The result of the build.
     """
-    entry_function = run_test if SETTINGS["entry_function"] == "run_test" else run_edge
+    entry_function = {"run_action": run_action, "run_edge": run_edge, "run_test": run_test}[SETTINGS["entry_function"]]
     for number in range(first_number, first_number + CHECKPOINT_INTERVAL):
         batch = call_client((0, "batch", struct(number = number, first_number = first_number, thread_ids = thread_ids)))
         thread_ids = []
         for serial, name, arguments in batch.spawns:
-            threads[serial] = spawn_thread(entry_function, name = name, labels = SETTINGS["labels"], *arguments)
+            labels = arguments[-2] if entry_function == run_action else SETTINGS["labels"]
+            threads[serial] = spawn_thread(entry_function, name = name, labels = labels, *arguments)
             thread_ids.append(threads[serial].id)
         for serial in batch.cancellations:
             cancel_thread(threads.pop(serial))

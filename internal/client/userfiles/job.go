@@ -47,6 +47,8 @@ type JobConfig struct {
 	PreprocessorArgv []string
 	// IsTest is set for a command that is never cached. It sees PATH unchanged, and also reports what it has written if it fails.
 	IsTest bool
+	// IsAction is set for an action of the Remote Execution API. Its stdout and stderr stay apart, and it reports what it has written if it fails.
+	IsAction bool
 	// TestOptions is set with IsTest.
 	TestOptions *pb.TestOptions
 	// TemporaryDirectories have no links. The command may create paths in them, although it may not read those that exist.
@@ -108,7 +110,7 @@ func (j *Job) EncodeHints() ([]byte, error) {
 	hints := &pb.FileHints{
 		Platform: runtime.GOOS + "/" + runtime.GOARCH, Umask: s.umask, Roots: s.roots,
 		UsesFileTimes: config.UsesFileTimes, IsRelocatable: config.IsRelocatable, PreprocessorArgv: config.PreprocessorArgv,
-		IsTest: config.IsTest, TestOptions: config.TestOptions, IsLookupOnly: config.IsLookupOnly, HasClientSlot: config.HasClientSlot,
+		IsTest: config.IsTest, IsAction: config.IsAction, TestOptions: config.TestOptions, IsLookupOnly: config.IsLookupOnly, HasClientSlot: config.HasClientSlot,
 	}
 	isHinted := map[*pathNode]bool{}
 	addFact := func(node *pathNode, fact *pb.FileFact) {

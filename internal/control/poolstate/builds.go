@@ -300,6 +300,8 @@ func (s *State) shareBuild(request *pb.ShareBuildRequest) (*pb.BuildRecord, erro
 func FormatBuildName(program *pb.Program) string {
 	if targets := program.GetTargetMap(); targets.GetEntryFunction() == "run_test" {
 		return "test -C " + targets.Directory
+	} else if targets.GetEntryFunction() == "run_action" {
+		return "remote actions"
 	} else if targets != nil {
 		return "ninja -C " + targets.Directory
 	}

@@ -2,18 +2,18 @@ package dap
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
-	"net/netip"
 	"os"
 	"strings"
 	"sync"
 	"time"
+
+	"allstop/internal/base/loopback"
 )
 
 // firstHeaderTimeout bounds how long a connection may stay silent before its first request.
@@ -26,14 +26,7 @@ const firstHeaderTimeout = time.Minute
 // only to loopback, serves only sockets of the same user, and refuses HTTP, which a web page could
 // make that user's browser send.
 func ListenForClients(ctx context.Context, address string, options Options, announce func(address string)) error {
-	if err := checkPeerLookup(); err != nil {
-		return err
-	}
-	address, err := resolveLoopbackAddress(address)
-	if err != nil {
-		return err
-	}
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	listener, err := loopback.OpenListener(ctx, address)
 	if err != nil {
 		return err
 	}
@@ -60,31 +53,9 @@ func ListenForClients(ctx context.Context, address string, options Options, anno
 	}
 }
 
-func resolveLoopbackAddress(address string) (string, error) {
-	if !strings.Contains(address, ":") {
-		address = ":" + address
-	}
-	host, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return "", fmt.Errorf("listen address: %w", err)
-	}
-	if host == "localhost" {
-		host = ""
-	}
-	host = cmp.Or(host, "127.0.0.1")
-	if parsed, err := netip.ParseAddr(host); err != nil || !parsed.IsLoopback() {
-		return "", fmt.Errorf("listen address %s is not on loopback; expected an address such as 127.0.0.1:4711", address)
-	}
-	return net.JoinHostPort(host, port), nil
-}
-
 func serveConnection(ctx context.Context, connection net.Conn, allowedUser int, options Options) error {
-	user, err := findPeerUser(connection)
-	if err != nil {
+	if err := loopback.CheckPeerUser(connection, allowedUser); err != nil {
 		return err
-	}
-	if user != allowedUser {
-		return fmt.Errorf("refused a connection of user %d; only user %d may connect", user, allowedUser)
 	}
 	prefix, err := readFirstField(ctx, connection)
 	if errors.Is(err, io.EOF) {

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"allstop/internal/base/loopback"
 )
 
 func startListener(t *testing.T) (address string) {
@@ -67,17 +69,17 @@ func TestConnectionOfAnotherUserIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, fmt.Sprintf("refused a connection of user %d", os.Geteuid()))
 
 	peer.Close()
-	_, err = findPeerUser(connection)
+	_, err = loopback.FindPeerUser(connection)
 	require.ErrorContains(t, err, "user is unknown", "a closed socket must not count as root's")
 }
 
 func TestListenAddressMustBeLoopback(t *testing.T) {
 	for _, address := range []string{"0.0.0.0:4711", "[::]:4711", "192.0.2.1:4711", "host.invalid:4711"} {
-		_, err := resolveLoopbackAddress(address)
+		_, err := loopback.ResolveAddress(address)
 		require.ErrorContains(t, err, "not on loopback")
 	}
 	for address, expected := range map[string]string{"4711": "127.0.0.1:4711", "localhost:1": "127.0.0.1:1", "[::1]:2": "[::1]:2"} {
-		resolved, err := resolveLoopbackAddress(address)
+		resolved, err := loopback.ResolveAddress(address)
 		require.NoError(t, err)
 		require.Equal(t, expected, resolved)
 	}

@@ -15,6 +15,7 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
+	"allstop/internal/language/interpreter"
 	"allstop/internal/language/interpreter/value"
 	"allstop/internal/store/artifact"
 )
@@ -136,7 +137,7 @@ func encodeStrings(texts []string) (*pb.Value, error) {
 // resolveTargetBreakpoint sets the line and the ranges of a breakpoint on the lines or names of targets and rules. It leaves any other alone.
 func resolveTargetBreakpoint(program *pb.Program, breakpoint *pb.Breakpoint) error {
 	breakpoint.TargetRanges = nil
-	if program.TargetMap == nil || breakpoint.File == program.MainFile {
+	if program.TargetMap == nil || breakpoint.File == program.MainFile || interpreter.IsActionName(program.TargetMap, breakpoint.Function) {
 		return nil
 	}
 	isRequested := func(name, file string, line, endLine uint32) bool {
@@ -187,6 +188,10 @@ func GetMainFile(program *pb.Program) string {
 
 // FindTarget returns the statement of the output or rule called name, if program runs a Ninja manifest.
 func FindTarget(program *pb.Program, name string) (location Frame, found bool) {
+	if interpreter.IsActionName(program.GetTargetMap(), name) {
+		line, _ := interpreter.ResolveBreakpoint(program, &pb.Breakpoint{Function: name}) // The program has the function of actions.
+		return Frame{Function: name, File: program.MainFile, Line: line}, true
+	}
 	for index, function := range listTargetFunctions(program) {
 		if function.Name == name || slices.Contains(program.TargetMap.Targets[index].OtherOutputs, name) {
 			return Frame{Function: name, File: function.File, Line: function.Line}, true

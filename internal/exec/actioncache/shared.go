@@ -61,6 +61,9 @@ func (a *SharedAction) computeKey(relocation fileview.Relocation) Key {
 		text = relocation.MarkCommand(text)
 		fmt.Fprintf(hash, " %d %s", len(text), text)
 	}
+	if hints.IsAction {
+		fmt.Fprint(hash, " action")
+	}
 	return Key(hash.Sum(nil))
 }
 
@@ -172,8 +175,10 @@ func (a *SharedAction) restoreResult(entry *pb.CacheEntry, report *pb.FileReport
 		}
 		report.Changes = append(report.Changes, change)
 	}
+	stdout := relocation.ExpandRoots(string(entry.Result.Stdout))
+	report.StdoutSize = uint32(len(stdout))
 	return &pb.CommandResult{
-		Stdout: []byte(relocation.ExpandRoots(string(entry.Result.Stdout))), Report: userfilecache.EncodeMessage(report),
+		Stdout: []byte(stdout + relocation.ExpandRoots(string(entry.Result.Stderr))), Report: userfilecache.EncodeMessage(report),
 		Node: entry.Result.Node, DurationMs: entry.Result.DurationMs, Cached: true,
 	}
 }
@@ -224,7 +229,7 @@ func (a *SharedAction) storeRun(ctx context.Context, session *fileview.Session, 
 	options := a.getOptions(run.IsTiedToRoots)
 	relocation := options.Relocation
 	stored := &pb.CommandResult{Stdout: []byte(relocation.MarkRoots(string(result.Stdout))), Node: a.cache.config.NodeName, DurationMs: result.DurationMs}
-	run.FollowsUmask = a.isCompilation()
+	stored.Stderr, run.FollowsUmask = []byte(relocation.MarkRoots(string(result.Stderr))), a.isCompilation()
 	for _, change := range outputs.Changes {
 		run.FollowsUmask = run.FollowsUmask && change.Kind == pb.FileKind_FILE_KIND_REGULAR && change.Permissions == a.getNewPermissions()
 		copied := &pb.FileFact{Path: relocation.MarkRoots(change.Path), Kind: change.Kind, Permissions: change.Permissions, Size: change.Size, Text: relocation.MarkRoots(change.Text)}

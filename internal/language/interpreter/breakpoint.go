@@ -1,8 +1,6 @@
 package interpreter
 
 import (
-	"strings"
-
 	"go.starlark.net/starlark"
 
 	"allstop/internal/base/hitcondition"
@@ -54,7 +52,7 @@ func (p *Program) SetBreakpoints(set *pb.BreakpointSet) {
 			armedSites[site] = append(armedSites[site], &breakpoint{
 				id:              definition.GetId(),
 				hasHitCondition: definition.GetHitCondition() != "",
-				condition:       newSiteExpression(strings.TrimSpace(definition.GetCondition())),
+				condition:       newSiteExpression(formatCondition(p.targets, definition)),
 				message:         newSiteExpression(resolved.Message),
 				targetRanges:    definition.GetTargetRanges(),
 			})

@@ -22,6 +22,9 @@ func resolveInSource(index *source.Index, targets *pb.TargetMap, requested *pb.B
 	if len(requested.GetTargetRanges()) > 0 {
 		requested = requested.CloneVT()
 		requested.Function = targets.GetEntryFunction()
+	} else if IsActionName(targets, requested.GetFunction()) {
+		requested = requested.CloneVT()
+		requested.Function = ActionFunction
 	}
 	return index.ResolveBreakpoint(requested)
 }

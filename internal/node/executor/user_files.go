@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"allstop/internal/base/limits"
@@ -26,6 +27,10 @@ type userRun struct {
 	isSignaled, hasLeftProcesses bool
 	session                      *fileview.Session
 	outputs                      *actioncache.Outputs
+}
+
+func (r *userRun) reportsChangesOfFailure() bool {
+	return r.files.Hints.IsTest || r.files.Hints.IsAction
 }
 
 // runOnUserFiles runs job on the files of its client. If the command cannot run on this node, the reason
@@ -58,7 +63,7 @@ func (e *Executor) runOnUserFiles(ctx context.Context, job *Job) (*pb.CommandRes
 			report.LostPath = input.Path
 		}
 		report.FallbackReason = err.Error()
-	} else if report.IsSignaled = run.isSignaled; run.outputs != nil && (result.ExitCode == 0 || run.files.Hints.IsTest) {
+	} else if report.IsSignaled = run.isSignaled; run.outputs != nil && (result.ExitCode == 0 || run.reportsChangesOfFailure()) {
 		report.Changes = run.outputs.Changes
 	}
 	report.HasLeftProcesses, report.StdoutSize = run.hasLeftProcesses, uint32(len(result.Stdout))
@@ -108,7 +113,7 @@ func (r *userRun) startSession(ctx context.Context, process *command.Command, de
 		description.Argv = r.files.Hints.PreprocessorArgv
 	}
 	options := r.files.Hints.TestOptions
-	description.SplitsOutput, description.ProcessIDSeed, description.StackLimit = options.GetSplitsOutput(), options.GetProcessIdSeed(), options.GetStackLimit()
+	description.SplitsOutput, description.ProcessIDSeed, description.StackLimit = options.GetSplitsOutput() || r.files.Hints.IsAction, options.GetProcessIdSeed(), options.GetStackLimit()
 	description.OpenFileLimit, description.OpenFileHardLimit = options.GetOpenFileLimit(), options.GetOpenFileHardLimit()
 	description.Convention, description.GetWaitDuration = options.GetConvention(), r.files.GetWaitDuration
 	description.HostName = string(options.GetHostName())
@@ -125,7 +130,7 @@ func (e *Executor) storeUserChanges(ctx context.Context, job *Job, process *comm
 	switch {
 	case process.GetExit().IsOutputTruncated:
 		return fmt.Errorf("its output exceeds the limit of %d bytes", limits.CommandOutputSize)
-	case result.ExitCode != 0 && (run.unconfirmedResult != nil || !run.files.Hints.IsTest):
+	case result.ExitCode != 0 && (run.unconfirmedResult != nil || !run.reportsChangesOfFailure()):
 		return nil
 	case run.unconfirmedResult != nil:
 		if run.action.ConfirmResult(ctx, run.session) {
@@ -136,8 +141,9 @@ func (e *Executor) storeUserChanges(ctx context.Context, job *Job, process *comm
 	if err := run.session.CheckTestOutputs(); err != nil {
 		return err
 	}
+	run.outputs, err = run.action.StoreOutputs(run.session, slices.Concat(result.Stdout, result.Stderr), e.storeFile)
 	// A command whose files the node has removed has not succeeded.
-	if run.outputs, err = run.action.StoreOutputs(run.session, result.Stdout, e.storeFile); err == nil && !run.files.Hints.IsTest && process.GetDiskNotice() == "" {
+	if err == nil && result.ExitCode == 0 && !result.TimedOut && !run.files.Hints.IsTest && process.GetDiskNotice() == "" {
 		run.action.AddResult(ctx, run.session, run.outputs, result)
 	}
 	return cmp.Or(err, ctx.Err())

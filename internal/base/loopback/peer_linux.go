@@ -1,4 +1,4 @@
-package dap
+package loopback
 
 import (
 	"encoding/binary"
@@ -19,15 +19,16 @@ const (
 	inodeColumn         = 9
 )
 
-func checkPeerLookup() error {
+// CheckPeerLookup returns an error if FindPeerUser cannot work on this machine.
+func CheckPeerLookup() error {
 	if _, err := os.Stat("/proc/net/tcp"); err != nil {
 		return fmt.Errorf("cannot identify the users of TCP connections: %w", err)
 	}
 	return nil
 }
 
-// findPeerUser returns the user who owns the other end of a loopback connection.
-func findPeerUser(connection net.Conn) (int, error) {
+// FindPeerUser returns the user who owns the other end of a loopback connection.
+func FindPeerUser(connection net.Conn) (int, error) {
 	peer, self := connection.RemoteAddr().(*net.TCPAddr).AddrPort(), connection.LocalAddr().(*net.TCPAddr).AddrPort()
 	// A read of a table that changes meanwhile can skip rows.
 	const attemptCount = 3

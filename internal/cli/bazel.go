@@ -1,0 +1,152 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"allstop/internal/base/loopback"
+	"allstop/internal/build/reapi"
+	"allstop/internal/store/workspace"
+)
+
+var (
+	// executingBazelCommands run actions, and otherBazelCommands are all others.
+	executingBazelCommands = strings.Fields("build test run coverage mobile-install")
+	otherBazelCommands     = strings.Fields("analyze-profile aquery canonicalize-flags clean config cquery dump fetch help info license mod print_action query shutdown sync vendor version")
+	bazelRootFiles         = strings.Fields("MODULE.bazel REPO.bazel WORKSPACE.bazel WORKSPACE")
+)
+
+func (app *application) newBazelCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "bazel ARGUMENT...",
+		Short: "Run Bazel, with its actions as the threads of one build",
+		Long: `Run the bazel in PATH with these arguments. Its output and exit code are Bazel's. With a client configuration,
+each action is a thread on the pool. Only a first argument --config FILE is Allstop's.`,
+		Example:            "  allstop bazel test //...",
+		DisableFlagParsing: true,
+		RunE: app.wrapRun(func(ctx context.Context, arguments []string) error {
+			// Bazel has a flag with this name too, but only after its command.
+			if len(arguments) > 1 && arguments[0] == "--config" {
+				app.configFlag, arguments = arguments[1], arguments[2:]
+			} else if len(arguments) > 0 && strings.HasPrefix(arguments[0], "--config=") {
+				app.configFlag, arguments = strings.TrimPrefix(arguments[0], "--config="), arguments[1:]
+			}
+			program, err := exec.LookPath("bazel")
+			if err != nil {
+				return withExitCode(exitUsage, err)
+			}
+			index := slices.IndexFunc(arguments, func(argument string) bool {
+				return slices.Contains(executingBazelCommands, argument) || slices.Contains(otherBazelCommands, argument)
+			})
+			if index < 0 || !slices.Contains(executingBazelCommands, arguments[index]) || app.getConfigPath() == "" {
+				return app.runBazel(ctx, program, arguments)
+			}
+			return app.runBazelOnPool(ctx, program, arguments, index)
+		}),
+	}
+}
+
+// runBazelOnPool adds its flags directly after Bazel's command, which is at commandIndex, so that those of the user override them.
+func (app *application) runBazelOnPool(ctx context.Context, program string, arguments []string, commandIndex int) error {
+	if directory := findExcludingDirectory(); directory != "" {
+		return newUsageError("an .allstopignore applies to %s, and Bazel does not say which files its inputs come from, so Allstop could not keep excluded ones from the pool", directory)
+	}
+	directory, err := createREAPIDirectory()
+	if err != nil {
+		return err
+	}
+	listener, err := loopback.OpenListener(ctx, "0")
+	if err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	defer listener.Close()
+	// The build starts before Bazel, so that a debugger can attach before the first action.
+	build, err := app.startActionBuild(ctx, directory)
+	if err != nil {
+		return err
+	}
+	endBuild := sync.OnceFunc(build.EndBuild)
+	defer endBuild()
+	serverCtx, stopServer := context.WithCancel(ctx)
+	serverErr := make(chan error, 1)
+	go func() {
+		serverErr <- reapi.ServeClients(serverCtx, listener, reapi.Config{Directory: directory, StartBuild: func() (reapi.Build, error) { return startedBuild{build, endBuild}, nil }})
+	}()
+	err = app.runBazel(ctx, program, slices.Insert(arguments, commandIndex+1,
+		"--remote_executor=grpc://"+listener.Addr().String(), "--remote_cache=", "--noremote_upload_local_results", "--remote_download_outputs=all",
+		"--experimental_remote_cache_eviction_retries=5", fmt.Sprint("--jobs=", build.Capacity.GetJobCount())))
+	stopServer()
+	return errors.Join(err, <-serverErr)
+}
+
+// startedBuild is a build that ends once, whether or not the server has used it.
+type startedBuild struct {
+	reapi.Build
+	endBuild func()
+}
+
+func (b startedBuild) EndBuild() { b.endBuild() }
+
+func (app *application) runBazel(ctx context.Context, program string, arguments []string) error {
+	process := exec.CommandContext(ctx, program, arguments...)
+	process.Stdin, process.Stdout, process.Stderr = app.Stdin, app.Stdout, app.Stderr
+	process.Cancel = func() error { return process.Process.Signal(os.Interrupt) }
+	err := process.Run()
+	if process.ProcessState == nil {
+		return withExitCode(exitUsage, err)
+	}
+	if status, isStatus := process.ProcessState.Sys().(syscall.WaitStatus); isStatus && status.Signaled() {
+		return &exitError{code: 128 + int(status.Signal())}
+	} else if !process.ProcessState.Success() {
+		return &exitError{code: process.ProcessState.ExitCode()}
+	}
+	return nil
+}
+
+// findExcludingDirectory returns a directory of the present Bazel workspace to which an .allstopignore applies, or "".
+func findExcludingDirectory() (directory string) {
+	root, _ := os.Getwd() // Bazel reports the error.
+	if resolved, err := filepath.EvalSymlinks(root); err == nil {
+		root = resolved
+	}
+	for !slices.ContainsFunc(bazelRootFiles, func(name string) bool {
+		info, err := os.Stat(filepath.Join(root, name))
+		return err == nil && !info.IsDir()
+	}) {
+		if root == filepath.Dir(root) {
+			return ""
+		}
+		root = filepath.Dir(root)
+	}
+	if workspace.HasIgnoreFileAbove(root) {
+		return root
+	}
+	_ = filepath.WalkDir(root, func(name string, entry fs.DirEntry, err error) error { // The function returns no error.
+		if err != nil {
+			return nil
+		}
+		if entry.Name() == ".allstopignore" {
+			directory = filepath.Dir(name)
+			return fs.SkipAll
+		}
+		if entry.Type() == fs.ModeSymlink {
+			if target, err := filepath.EvalSymlinks(name); err == nil && workspace.HasIgnoreFileAbove(target) {
+				directory = target
+				return fs.SkipAll
+			}
+		}
+		return nil
+	})
+	return directory
+}

@@ -1,0 +1,3 @@
+#include "answer.h"
+
+int get_answer() { return ANSWER; }

@@ -1,0 +1,2 @@
+def rules_java_dependencies(): pass
+def rules_java_toolchains(): pass

@@ -1,0 +1,1 @@
+def local_java_repository(**k): pass
