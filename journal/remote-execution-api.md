@@ -1,0 +1,46 @@
+# The Remote Execution API
+
+## The problem
+
+Only Ninja projects could use the pool. Bazel and others speak the Remote Execution API, whose clients upload blobs, and then ask for a command to run in a tree of them.
+Bazel's default C++ toolchain names the compiler and the system's headers by absolute paths, which are in no blob. The usual server runs whatever its workers have there, and caches the result under the action's digest alone.
+
+## The rule
+
+An action is a command on the user's files. The endpoint copies its input root to `~/.cache/allstop/reapi/work/actions/DIGEST-0/root`, and `poolsession` runs it as it runs a Ninja edge.
+The pool's one cache decides about reuse, from the working directory, which names the action, and from every path that the command has used. The endpoint stores no result.
+
+## Options
+
+Only the chosen option of each row was built. The others were rejected on the arguments given, without measurements.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where the endpoint runs | In the client, on loopback, with the check of the peer's user id that `dap --listen` has | In the controllers: the pool's certificates have no host name, and nothing would serve the user's tools or take part in a stop. |
+| Where blobs wait | In a directory of the user. Nodes fetch them through the client into the artifact store, as for Ninja. | In the artifact store at once: it asks every node before it reports a miss, and a cache hit needs no upload at all. |
+| How a command gets its inputs | As real files | As a virtual subtree of `userfiles.Server`. It would save the copy and a second hash of each input, and give all users one path, so that they share results. But each observation there reads the disk, and a command that falls back to the client needs real files anyway. This is the next step if the copies show in a profile. |
+| Copies or hard links | Copies | A link changes the `ctime` of all others, which the client takes for an edit during an upload. A command on the client could also write to the blob. |
+| `GetActionResult` | A lookup-only thread under `reapi`, for at most 10 s. Always a miss under `bazel`, where `Execute` returns the cached result. | A table from digests to results: a second cache, which would not notice another compiler. |
+| Breakpoints | A condition on the parameters of the entry function, made from the name on each node | The table of targets, which is fixed when a build is submitted. Bazel reveals an action only when it executes it. |
+| A mnemonic or a native function | One capitalized word is a mnemonic, and `native:` forces the other | Both at once: every process of the build would be traced, and a condition would be in two languages. |
+| A failure on a node | It stands | A second run on the client, as for Ninja: the API's clients have their own retries and fallbacks. |
+| `.allstopignore` | `allstop bazel` refuses such a workspace | Matching the paths of inputs: what a local action derives from an excluded file arrives as an ordinary blob. |
+
+The nodes needed one new hint, `is_action`: stdout and stderr stay apart, also in a cache entry, and a failed command reports its files, because a client reads the outputs of a failed test.
+The hint is part of the key only when it is set, so existing entries stay valid.
+
+## Wrong guesses
+
+- A program that does not exist was expected to fail with `INVALID_ARGUMENT`. A node reports exit code 127 and the reason in stderr, as a shell does, which the API allows.
+- Bazel's tests were expected to be cached by the pool. Its wrapper script calls `date`, which looks up the time zone, so they are not. Bazel's own cache still skips unchanged tests.
+
+## Tests
+
+| Claim | Test |
+|---|---|
+| Bazel 7 gives the outputs, verdicts and exit code of a local run: cold, and with breakpoints and a node's death during a stop | `TestBazel` in `test/bazel` |
+| A changed tool prevents reuse; failures are not cached; labels; a stop longer than the timeout, with `shell` and native stacks | The other tests of `test/bazel` |
+| Malformed trees, paths that leave the root, wrong digests, oversized requests, damaged blobs, other users | `internal/build/reapi/server_linux_test.go` |
+| Generated requests agree with a model of the storage and of trees | `internal/build/reapi/model_linux_test.go` |
+
+No case was checked against Buildbarn.
