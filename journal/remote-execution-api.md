@@ -33,6 +33,8 @@ The hint is part of the key only when it is set, so existing entries stay valid.
 
 - A program that does not exist was expected to fail with `INVALID_ARGUMENT`. A node reports exit code 127 and the reason in stderr, as a shell does, which the API allows.
 - Bazel's tests were expected to be cached by the pool. Its wrapper script calls `date`, which looks up the time zone, so they are not. Bazel's own cache still skips unchanged tests.
+- The first tests of Bazel 7 ran on nodes only because they ended within milliseconds. The wrapper starts `ps` in the background, whose libnuma lists `/sys/devices/system/node`, and that sent any longer test to the client.
+  An action now finds that directory absent. Hiding all of `/sys` would be simpler, but a test that needs it would then fail instead of running on the client.
 
 ## Tests
 

@@ -2,6 +2,7 @@
 package bazel_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -95,17 +96,19 @@ func TestBazel(t *testing.T) {
 	command := w.newCommand("test", "//...")
 	command.Stdout = &stdout
 	bazel := startCommand(t, command)
-	build, adapter, ctx := bazel.waitForBuild(), cluster.StartAdapter(), harness.NewContext(t)
+	var adapter *dapclient.Client
+	ctx := t.Context()
 	setBreakpoint := func(breakpoints ...dapclient.Object) error {
 		return adapter.CallAdapter(ctx, "setFunctionBreakpoints", dapclient.Object{"breakpoints": append([]dapclient.Object{}, breakpoints...)}, nil)
 	}
-	require.NoError(t, adapter.BeginSession(ctx, "attach", dapclient.Object{"build": build, "config": cluster.ConfigPath}, func() error {
-		if err := adapter.CallAdapter(ctx, "setExceptionBreakpoints", dapclient.Object{"filters": []string{}}, nil); err != nil {
-			return err
-		}
-		return setBreakpoint(dapclient.Object{"name": "Genrule"})
-	}))
-	e2e.CreateFile(t, w.gatePath)
+	attachAdapter := func(breakpoint dapclient.Object) {
+		adapter, ctx = cluster.StartAdapter(), harness.NewContext(t)
+		require.NoError(t, adapter.BeginSession(ctx, "attach", dapclient.Object{"build": bazel.waitForBuild(), "config": cluster.ConfigPath}, func() error {
+			return errors.Join(adapter.CallAdapter(ctx, "setExceptionBreakpoints", dapclient.Object{"filters": []string{}}, nil), setBreakpoint(breakpoint))
+		}))
+		e2e.CreateFile(t, w.gatePath)
+	}
+	attachAdapter(dapclient.Object{"name": "Genrule"})
 	waitForHit := func(name string) dapclient.Thread {
 		stop, err := adapter.WaitForStop(ctx)
 		require.NoError(t, err)
@@ -122,6 +125,19 @@ func TestBazel(t *testing.T) {
 	require.NoError(t, adapter.ContinueBuild(ctx, thread.ID))
 	require.Error(t, bazel.Wait())
 	require.Equal(t, expected, w.takeOutcome(harness.Result{Stdout: stdout.String(), Stderr: e2e.ReadFile(bazel.logPath), ExitCode: bazel.ProcessState.ExitCode()}))
+
+	// A native breakpoint in a test, and an interrupt during its stop.
+	require.NoError(t, os.Remove(w.gatePath))
+	bazel = startCommand(t, w.newCommand("test", "--compilation_mode=dbg", "//:passing_test"))
+	attachAdapter(dapclient.Object{"name": "get_answer"})
+	thread = waitForHit("//:passing_test TestRunner")
+	frames, err := adapter.GetStack(ctx, thread.ID)
+	require.NoError(t, err)
+	require.Contains(t, frames[0].Name, "get_answer")
+	require.NoError(t, bazel.Cancel())
+	require.Error(t, bazel.Wait())
+	require.Equal(t, 8, bazel.ProcessState.ExitCode())
+	require.Equal(t, "cancelled", cluster.WaitForBuild(bazel.waitForBuild()).State)
 
 	// A workspace with exclusions.
 	e2e.CreateFile(t, filepath.Join(w.directory, "stubs", ".allstopignore"))

@@ -120,6 +120,16 @@ func TestFailuresTimeoutsAndUncacheableActionsRunAgain(t *testing.T) {
 	require.Contains(t, c.ReadContent(result.StderrDigest), "absent")
 }
 
+// The wrapper of each Bazel test runs ps.
+func TestProcessListRunsOnANode(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "ps")
+	c, _ := startEndpoint(t, harness.BorrowCluster(t))
+	response := c.RequireResult(c.UploadAction(&repb.Action{}, reapitest.NewScript("ps -p $$ && test ! -e /sys/devices/system/node"), nil))
+	requireNodeRun(t, response)
+	require.Zero(t, response.Result.ExitCode)
+}
+
 func TestPlatformPropertiesSelectLabels(t *testing.T) {
 	t.Parallel()
 	c, _ := startEndpoint(t, harness.BorrowCluster(t))

@@ -127,6 +127,9 @@ func (j *Job) EncodeHints() ([]byte, error) {
 			hints.Depfile = node.path
 		}
 	}
+	if config.IsAction {
+		j.hideMemoryTopology(addFact)
+	}
 	inputHash := fnv.New64a()
 	for index, name := range slices.Concat(config.Inputs, config.Outputs, []string{"."}) {
 		node, fact := s.walkPath(s.top, j.getAbsolutePath(name), j.startTime, addFact)
