@@ -106,6 +106,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 |---|---|
 | [ninja-pool](ninja-pool.md) | Which commands are understood; edges and tests as threads that the client drives; acceptance, installation and failures |
 | [test-runner](test-runner.md) | `allstop test`: the outcomes of CTest and Meson, the order of tests, seven real suites, and the evidence on the next day |
+| [remote-execution-api](remote-execution-api.md) | `allstop bazel` and `allstop reapi`: actions as commands on the user's files |
 | [lost-threads](lost-threads.md) | Retiring all shards of a Ninja or test build that has lost one |
 | [client-agent](client-agent.md) | The client as a member of its build: calls that run once, its part in stops, and its death |
 | [hidden-edits](hidden-edits.md) | Edits that kept a remote edge up to date, and Cargo's generated sources |
