@@ -22,6 +22,8 @@ type debugInfo struct {
 	file  *mappedFile
 	data  *dwarf.Data
 	units []compileUnit
+	// definitions has the results of unitIndex.FindDefinition, by the qualified name of the class.
+	definitions map[string]classDefinition
 }
 
 // unitTree is the entries of one unit, which are in another file if it is split.
@@ -55,7 +57,7 @@ func newDebugInfo(file *mappedFile, files *debugFiles) *debugInfo {
 	if data == nil {
 		return nil
 	}
-	info := &debugInfo{file: file, data: data}
+	info := &debugInfo{file: file, data: data, definitions: map[string]classDefinition{}}
 	for reader := data.Reader(); ; reader.SkipChildren() {
 		entry, _ := reader.Next()
 		if entry == nil {

@@ -17,8 +17,7 @@ type scope struct {
 	// entryAddress is where execution enters a function. For an inlined call, it may lie outside ranges.
 	entryAddress uint64
 	// parent is nil for a function that is not inlined.
-	parent    *scope
-	variables []*dwarf.Entry
+	parent *scope
 }
 
 func (s *scope) isInlined() bool { return s.entry.Tag == dwarf.TagInlinedSubroutine }
@@ -39,13 +38,16 @@ type unitEntries struct {
 	// scopes has each scope after its parent.
 	scopes  []*scope
 	globals []global
-	// qualifiers has the namespaces and classes around functions and globals, such as "std::chrono::".
+	// classes has the definitions of classes outside functions, by their qualified names.
+	classes map[string]*dwarf.Entry
+	// qualifiers has the namespaces and classes around functions, classes and globals, such as "std::chrono::".
 	qualifiers map[dwarf.Offset]string
 }
 
 // unitIndex maps the source positions of one unit to addresses. It parses each table on first use.
 type unitIndex struct {
 	compileUnit
+	info *debugInfo
 	// lines is nil if the unit has no line table.
 	lines *dwarf.LineReader
 	// getRows returns the rows that begin a statement.
@@ -54,7 +56,7 @@ type unitIndex struct {
 }
 
 func newUnitIndex(info *debugInfo, unit compileUnit) *unitIndex {
-	u := &unitIndex{compileUnit: unit}
+	u := &unitIndex{compileUnit: unit, info: info}
 	u.lines, _ = info.data.LineReader(unit.entry)
 	u.getRows, u.getEntries = sync.OnceValue(u.readRows), sync.OnceValue(u.readEntries)
 	return u
@@ -82,8 +84,9 @@ func (u *unitIndex) readEntries() *unitEntries {
 		entry     *dwarf.Entry
 		scope     *scope
 		qualifier string
+		isLocal   bool
 	}
-	tree, result := u.getTree(), &unitEntries{qualifiers: map[dwarf.Offset]string{}}
+	tree, result := u.getTree(), &unitEntries{classes: map[string]*dwarf.Entry{}, qualifiers: map[dwarf.Offset]string{}}
 	reader := tree.data.Reader()
 	reader.Seek(tree.offset)
 	for levels := []level{{}}; ; {
@@ -92,28 +95,37 @@ func (u *unitIndex) readEntries() *unitEntries {
 			return result
 		}
 		outer := levels[len(levels)-1]
-		inner := level{entry, outer.scope, outer.qualifier}
+		inner := level{entry, outer.scope, outer.qualifier, outer.isLocal}
 		switch entry.Tag {
 		case 0:
 			levels = levels[:len(levels)-1]
 		case dwarf.TagSubprogram, dwarf.TagInlinedSubroutine, dwarf.TagLexDwarfBlock:
 			if entry.Tag == dwarf.TagSubprogram {
-				result.qualifiers[entry.Offset], inner.scope = outer.qualifier, nil
+				// A definition may be outside the namespaces and classes of its declaration.
+				if declaration, found := cmp.Or(entry.Val(dwarf.AttrAbstractOrigin), entry.Val(dwarf.AttrSpecification)).(dwarf.Offset); found {
+					inner.qualifier = cmp.Or(result.qualifiers[declaration], outer.qualifier)
+				}
+				result.qualifiers[entry.Offset], inner.scope, inner.isLocal = inner.qualifier, nil, true
 			} else if outer.scope == nil {
 				break
 			}
 			if created := tree.newScope(entry, inner.scope); created != nil {
 				inner.scope, result.scopes = created, append(result.scopes, created)
 			}
-		case dwarf.TagVariable, dwarf.TagFormalParameter, dwarf.TagEnumerator:
-			if outer.scope != nil && outer.scope.entry == outer.entry {
-				outer.scope.variables = append(outer.scope.variables, entry)
-			} else if isQualifier(outer.entry) || len(levels) == 2 {
+		case dwarf.TagMember:
+			if entry.Val(dwarf.AttrDeclaration) != nil {
+				result.qualifiers[entry.Offset] = outer.qualifier
+			}
+		case dwarf.TagVariable, dwarf.TagEnumerator:
+			if isQualifier(outer.entry) && !outer.isLocal || len(levels) == 2 {
 				result.globals, result.qualifiers[entry.Offset] = append(result.globals, global{entry, outer.entry}), outer.qualifier
 			}
 		default:
 			if name, _ := entry.Val(dwarf.AttrName).(string); name != "" && isQualifier(entry) {
-				inner.qualifier += name + "::"
+				result.qualifiers[entry.Offset], inner.qualifier = outer.qualifier, outer.qualifier+name+"::"
+				if entry.Val(dwarf.AttrByteSize) != nil && entry.Val(dwarf.AttrDeclaration) == nil && !outer.isLocal {
+					result.classes[outer.qualifier+name] = entry
+				}
 			}
 		}
 		if entry.Children {

@@ -8,7 +8,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/go-delve/delve/pkg/dwarf/frame"
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
@@ -32,36 +31,19 @@ type variableScope struct {
 
 func (v *variableScope) FindLocal(name string) *condition.Variable {
 	for scope := v.innermost; scope != v.innermost.getFunction().parent; scope = scope.parent {
-		for _, entry := range scope.variables {
-			if v.unit.getTree().findOwner(entry, dwarf.AttrName).Val(dwarf.AttrName) == name && entry.Val(dwarf.AttrDeclaration) == nil {
-				return v.newVariable(name, entry, v.findProgram(entry))
-			}
+		if found := v.unit.findInBlock(scope.entry, name, 0); found.entry != nil {
+			return v.newVariable(name, cmp.Or(found.enumeration, found.entry), v.findProgram(found.entry))
 		}
 	}
 	return nil
 }
 
 func (v *variableScope) FindGlobal(name string) (*condition.Variable, error) {
-	var found global
-	var foundName string
-	for _, candidate := range v.unit.getEntries().globals {
-		qualifiedName := v.unit.getQualifiedName(candidate.entry)
-		spellings := []string{"::" + qualifiedName}
-		if enumerationName, _ := candidate.enumeration.Val(dwarf.AttrName).(string); candidate.entry.Tag == dwarf.TagEnumerator {
-			spellings = append(spellings, strings.Replace(spellings[0], "::"+enumerationName+"::", "::", 1))
-		}
-		if !slices.ContainsFunc(spellings, func(spelling string) bool { return strings.HasSuffix(spelling, "::"+name) }) {
-			continue
-		}
-		if found.entry != nil && qualifiedName != foundName {
-			return nil, fmt.Errorf("%s may mean %s or %s", name, foundName, qualifiedName)
-		}
-		// A definition follows its declaration.
-		found, foundName = candidate, qualifiedName
-	}
+	found, err := v.unit.findGlobal(v.innermost.getFunction().entry, name)
 	if found.entry == nil {
-		return nil, nil
+		return nil, err
 	}
+	foundName := v.unit.getQualifiedName(found.entry)
 	program, tree := v.findProgram(found.entry), v.unit.getTree()
 	if found.entry.Tag == dwarf.TagEnumerator {
 		return v.newVariable(name, found.enumeration, program), nil
@@ -97,7 +79,7 @@ func (v *variableScope) newVariable(name string, entry *dwarf.Entry, program []b
 	}
 	frameBase, _ := function.entry.Val(dwarf.AttrFrameBase).([]byte)
 	return &condition.Variable{
-		Type: condition.FindType(tree.data, tree.findOwner(entry, dwarf.AttrType)),
+		Type: condition.FindType(v.unit, tree.findOwner(entry, dwarf.AttrType)),
 		// The result outlives the mapping of the module.
 		Location: condition.Location{Name: name, Program: bytes.Clone(program), FrameBase: bytes.Clone(frameBase), FrameAddress: v.findFrameAddress()},
 	}

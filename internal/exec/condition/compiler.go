@@ -106,8 +106,11 @@ func (c compiler) compileLeaf(token string) (term, error) {
 	}
 	variable := c.scope.FindLocal(token)
 	if variable == nil && c.scope.FindLocal("this") != nil {
-		if member, found, err := c.compileMember(newSyntax("this"), token); found {
-			return member, err
+		// In a lambda, Clang's this is the closure, whose member of that name is the captured pointer.
+		for _, owner := range []*syntax{newSyntax("this"), newSyntax(".", newSyntax("this"), newSyntax("this"))} {
+			if member, found, err := c.compileMember(owner, token); found {
+				return member, err
+			}
 		}
 	}
 	if variable == nil {
@@ -130,14 +133,18 @@ func (c compiler) compileMember(ownerTree *syntax, name string) (_ term, found b
 	if err != nil {
 		return term{}, false, err
 	}
-	member, offset, found := owner.objectType.findMember(name, 0)
-	if !found {
+	member, found := owner.objectType.findMember(name, 0)
+	switch {
+	case !found:
 		return term{}, false, fmt.Errorf("the debug information of %s has no member %s", ownerTree, name)
-	} else if offset < 0 {
-		return term{}, true, fmt.Errorf("a condition cannot read %s, which is a bit field, is static or belongs to a virtual base class", name)
+	case member.staticName != "":
+		variable, err := c.compileLeaf(member.staticName)
+		return variable, true, err
+	case member.offset < 0:
+		return term{}, true, fmt.Errorf("a condition cannot read %s, which is a bit field or belongs to a virtual base class", name)
 	}
-	owner.Value += uint64(offset)
-	return newObject(*owner.Expression, member), true, nil
+	owner.Value += uint64(member.offset)
+	return newObject(*owner.Expression, member.Type), true, nil
 }
 
 func (c compiler) compileUnary(operator string, operand *syntax) (term, error) {

@@ -2,6 +2,7 @@ package condition
 
 import (
 	"bytes"
+	"cmp"
 	"debug/dwarf"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ type MessagePart struct {
 	Text                string
 	Expression          *Expression
 	IsPointer, IsString bool
+	// ArraySize is the size of the array that has the string, or 0 if that is unknown.
+	ArraySize int64
 }
 
 // CheckMessageSyntax returns the errors of template that do not depend on a program.
@@ -42,7 +45,12 @@ func CompileMessage(template string, scope Scope) Message {
 		if err != nil {
 			return MessagePart{Text: formatError(err)}
 		}
-		return MessagePart{Expression: value.Expression, IsPointer: value.objectType != nil, IsString: value.objectType != nil && value.objectType.entry.Val(dwarf.AttrName) == "char"}
+		part := MessagePart{Expression: value.Expression, IsPointer: value.objectType != nil, IsString: value.objectType != nil && value.objectType.entry.Val(dwarf.AttrName) == "char"}
+		// compileScalar has reported any error. C programs declare an array of one element for a string of any size at the end of a struct.
+		if object, _ := (compiler{scope}).compileTerm(tree); object.isObject() && object.objectType.entry.Tag == dwarf.TagArrayType && object.objectType.getSize() > 1 {
+			part.ArraySize = object.objectType.getSize()
+		}
+		return part
 	})
 	if err != nil {
 		return Message{{Text: formatError(err)}}
@@ -89,9 +97,9 @@ func (p MessagePart) formatValue(thread *Thread) string {
 	case err != nil:
 		return formatError(err)
 	case p.IsString && value != 0:
-		content := make([]byte, maxStringSize)
+		content := make([]byte, min(cmp.Or(p.ArraySize, maxStringSize), maxStringSize))
 		size, _ := thread.Memory.ReadAt(content, int64(value)) // The string can be the last content of its mapping.
-		if text, _, isTerminated := bytes.Cut(content[:size], []byte{0}); isTerminated {
+		if text, _, isTerminated := bytes.Cut(content[:size], []byte{0}); isTerminated || size > 0 && int64(size) == p.ArraySize {
 			return string(text)
 		} else if size > 0 {
 			return string(text) + "..."

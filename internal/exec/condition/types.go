@@ -3,6 +3,7 @@ package condition
 import (
 	"cmp"
 	"debug/dwarf"
+	"fmt"
 	"slices"
 )
 
@@ -20,38 +21,58 @@ const (
 // maxTypeDepth bounds chains of type entries, which damaged debug information can make cyclic.
 const maxTypeDepth = 64
 
+// Unit is the debug information of one compilation.
+type Unit interface {
+	NewReader() *dwarf.Reader
+	// FindDefinition returns the class that declaration, an entry of this unit, names. The entry is nil unless the module has exactly one such class.
+	FindDefinition(declaration *dwarf.Entry) (Unit, *dwarf.Entry)
+}
+
 // Type is a type without its qualifiers and aliases. Unlike dwarf.Type, it covers references and base classes.
 type Type struct {
-	data *dwarf.Data
+	unit Unit
 	// entry is empty for void.
 	entry *dwarf.Entry
 	// dimension is the number of indexes that have been applied to an array.
 	dimension int
 }
 
-// FindType returns the type of entry, which belongs to data.
-func FindType(data *dwarf.Data, entry *dwarf.Entry) Type {
+// FindType returns the type of entry, which belongs to unit.
+func FindType(unit Unit, entry *dwarf.Entry) Type {
 	aliasTags := []dwarf.Tag{dwarf.TagTypedef, dwarf.TagConstType, dwarf.TagVolatileType, dwarf.TagRestrictType, dwarf.TagAtomicType}
-	reader := data.Reader()
+	reader := unit.NewReader()
 	for range maxTypeDepth {
 		offset, hasType := entry.Val(dwarf.AttrType).(dwarf.Offset)
 		reader.Seek(offset)
 		if entry, _ = reader.Next(); entry == nil || !hasType {
 			break
 		} else if !slices.Contains(aliasTags, entry.Tag) {
-			return Type{data: data, entry: entry}
+			return Type{unit: unit, entry: entry}
 		}
 	}
-	return Type{data: data, entry: &dwarf.Entry{}}
+	return Type{unit: unit, entry: &dwarf.Entry{}}
 }
 
-func (t Type) listChildren() (children []*dwarf.Entry) {
-	if !t.entry.Children {
+// getDefinition completes a class that its unit only declares, as compilers do where another unit has its virtual table or constructor.
+func (t Type) getDefinition() Type {
+	if t.entry.Val(dwarf.AttrDeclaration) != nil {
+		if unit, entry := t.unit.FindDefinition(t.entry); entry != nil {
+			return Type{unit: unit, entry: entry}
+		}
+	}
+	return t
+}
+
+func (t Type) listChildren() []*dwarf.Entry { return ListChildren(t.unit, t.entry) }
+
+// ListChildren returns the entries directly below parent, which belongs to unit.
+func ListChildren(unit Unit, parent *dwarf.Entry) (children []*dwarf.Entry) {
+	if !parent.Children {
 		return nil
 	}
-	reader := t.data.Reader()
-	reader.Seek(t.entry.Offset)
-	_, _ = reader.Next() // This is t.entry.
+	reader := unit.NewReader()
+	reader.Seek(parent.Offset)
+	_, _ = reader.Next() // This is parent.
 	for ; ; reader.SkipChildren() {
 		child, _ := reader.Next()
 		if child == nil || child.Tag == 0 {
@@ -64,9 +85,9 @@ func (t Type) listChildren() (children []*dwarf.Entry) {
 // getTarget returns the type to which a pointer or reference refers, or that of the elements of an array.
 func (t Type) getTarget() Type {
 	if t.entry.Tag == dwarf.TagArrayType && t.dimension+1 < len(t.listChildren()) {
-		return Type{t.data, t.entry, t.dimension + 1}
+		return Type{t.unit, t.entry, t.dimension + 1}
 	}
-	return FindType(t.data, t.entry)
+	return FindType(t.unit, t.entry)
 }
 
 // getSize returns 0 if the size is unknown.
@@ -83,7 +104,7 @@ func (t Type) getSize() int64 {
 	if t.entry.Tag == dwarf.TagPointerType {
 		return elementCount * wordSize
 	}
-	size, _ := t.entry.Val(dwarf.AttrByteSize).(int64)
+	size, _ := t.getDefinition().entry.Val(dwarf.AttrByteSize).(int64)
 	return elementCount * size
 }
 
@@ -100,27 +121,43 @@ func (t Type) getFormat() (format Format, isNumber bool) {
 	return format, false
 }
 
-// findMember also searches base classes and anonymous members. offset is negative for a member without a fixed byte offset.
-func (t Type) findMember(name string, depth int) (member Type, offset int64, found bool) {
+// member is a data member of a class.
+type member struct {
+	Type
+	// offset is negative for a member without a fixed byte offset.
+	offset int64
+	// staticName is the name of a static member with that of its class, and otherwise empty.
+	staticName string
+}
+
+// findMember also searches base classes and anonymous members.
+func (t Type) findMember(name string, depth int) (result member, found bool) {
 	getOffset := func(child *dwarf.Entry) int64 {
 		offset, isConstant := cmp.Or(child.Val(dwarf.AttrDataMemberLoc), any(int64(0))).(int64)
-		if !isConstant || child.Val(dwarf.AttrBitSize) != nil || child.Val(dwarf.AttrDeclaration) != nil {
+		if !isConstant || child.Val(dwarf.AttrBitSize) != nil {
 			return -1 << 48
 		}
 		return offset
 	}
+	t = t.getDefinition()
 	children := t.listChildren()
 	for _, child := range children {
-		if child.Tag == dwarf.TagMember && child.Val(dwarf.AttrName) == name {
-			return FindType(t.data, child), getOffset(child), true
+		if child.Val(dwarf.AttrName) != name {
+			continue
+		}
+		if child.Tag == dwarf.TagVariable || child.Tag == dwarf.TagMember && child.Val(dwarf.AttrDeclaration) != nil {
+			return member{staticName: fmt.Sprint(t.entry.Val(dwarf.AttrName), "::", name)}, true
+		} else if child.Tag == dwarf.TagMember {
+			return member{Type: FindType(t.unit, child), offset: getOffset(child)}, true
 		}
 	}
 	for _, child := range children {
 		if depth < maxTypeDepth && (child.Tag == dwarf.TagInheritance || child.Tag == dwarf.TagMember && child.Val(dwarf.AttrName) == nil) {
-			if member, offset, found = FindType(t.data, child).findMember(name, depth+1); found {
-				return member, offset + getOffset(child), true
+			if result, found = FindType(t.unit, child).findMember(name, depth+1); found {
+				result.offset += getOffset(child)
+				return result, true
 			}
 		}
 	}
-	return member, 0, false
+	return result, false
 }

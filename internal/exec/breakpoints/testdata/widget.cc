@@ -1,0 +1,4 @@
+#include "names.h"
+
+Widget::Widget() {}
+Widget::~Widget() {}
