@@ -13,6 +13,9 @@ import (
 // backlogLimit is the size of unsent output at which the adapter stops reading requests and events.
 const backlogLimit = 32 << 20
 
+// maxSpareCapacity keeps the writer from retaining the buffer of a large response.
+const maxSpareCapacity = 4 * responseBatchSize
+
 // messageWriter numbers, encodes and sends messages in the order of their write calls. Writing
 // only appends to a buffer. Whichever goroutine flushes first sends for all the others.
 type messageWriter struct {
@@ -20,12 +23,14 @@ type messageWriter struct {
 
 	mutex sync.Mutex
 	// progress signals that a write to output has returned.
-	progress   sync.Cond
-	lastSeq    int
-	content    bytes.Buffer
-	encoder    *json.Encoder
-	backlog    []byte
-	isFlushing bool
+	progress sync.Cond
+	lastSeq  int
+	content  bytes.Buffer
+	encoder  *json.Encoder
+	backlog  []byte
+	// spareBuffer is the empty buffer of the last write, or nil.
+	spareBuffer []byte
+	isFlushing  bool
 	// isUnbounded lifts backlogLimit.
 	isUnbounded bool
 	// isClosed discards all further output, also after a failed write.
@@ -95,10 +100,13 @@ func (w *messageWriter) flushMessages() {
 	w.isFlushing = true
 	for len(w.backlog) > 0 && !w.isClosed {
 		batch := w.backlog
-		w.backlog = nil
+		w.backlog, w.spareBuffer = w.spareBuffer, nil
 		w.mutex.Unlock()
 		_, err := w.output.Write(batch)
 		w.mutex.Lock()
+		if cap(batch) <= maxSpareCapacity {
+			w.spareBuffer = batch[:0]
+		}
 		w.isClosed = w.isClosed || err != nil
 		w.progress.Broadcast()
 	}
