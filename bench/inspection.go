@@ -100,17 +100,19 @@ func listStacks(ctx context.Context, client *dapclient.Client, threadCount int, 
 	if len(list.Threads) != threadCount {
 		return fmt.Errorf("threads lists %d threads, expected %d", len(list.Threads), threadCount)
 	}
-	var argumentsList []dapclient.Object
-	var requests []dapclient.Pending
-	for _, thread := range list.Threads {
-		if arguments := (dapclient.Object{"threadId": thread.Id}); pipelined {
-			requests = append(requests, client.SendRequest("stackTrace", arguments))
-		} else {
-			argumentsList = append(argumentsList, arguments)
-		}
+	argumentsList := make([]any, len(list.Threads))
+	for index, thread := range list.Threads {
+		argumentsList[index] = dap.StackTraceArguments{ThreadId: thread.Id}
 	}
-	// Waiting for the last one first leaves the reader undisturbed.
-	for _, request := range slices.Backward(append(requests, client.SendSequentially("stackTrace", argumentsList)...)) {
+	var requests []dapclient.Pending
+	if pipelined {
+		requests = client.SendPipelined("stackTrace", argumentsList)
+	} else {
+		// Waiting for the last one first leaves the reader undisturbed.
+		requests = slices.Clone(client.SendSequentially("stackTrace", argumentsList))
+		slices.Reverse(requests)
+	}
+	for _, request := range requests {
 		var stack dap.StackTraceResponseBody
 		err := request.WaitForResponse(ctx, &stack)
 		if err := checkStack(stack.StackFrames, err); err != nil {

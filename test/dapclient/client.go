@@ -44,6 +44,7 @@ type Client struct {
 	closed  chan struct{}
 
 	writeMutex sync.Mutex
+	writer     *bufio.Writer
 	// readMutex is held while reading is suspended.
 	readMutex sync.Mutex
 
@@ -71,7 +72,7 @@ func StartClient(process *exec.Cmd) (*Client, error) {
 	if err := process.Start(); err != nil {
 		return nil, err
 	}
-	c := &Client{process: process, input: input, closed: make(chan struct{}), responses: map[int]func(*Message){}, changed: make(chan struct{})}
+	c := &Client{process: process, input: input, writer: bufio.NewWriter(input), closed: make(chan struct{}), responses: map[int]func(*Message){}, changed: make(chan struct{})}
 	go c.readMessages(bufio.NewReaderSize(output, 1<<16))
 	return c, nil
 }
@@ -135,14 +136,22 @@ type Pending struct {
 
 // SendRequest writes a request without waiting for its response.
 func (c *Client) SendRequest(command string, arguments any) Pending {
-	pending := Pending{client: c, response: make(chan *Message, 1)}
-	c.writeRequest(command, arguments, func(response *Message) { pending.response <- response })
-	return pending
+	return c.SendPipelined(command, []any{arguments})[0]
+}
+
+// SendPipelined writes one request for each of argumentsList, in few system calls, without waiting for a response.
+func (c *Client) SendPipelined(command string, argumentsList []any) []Pending {
+	requests := make([]Pending, len(argumentsList))
+	for index, arguments := range argumentsList {
+		requests[index] = Pending{client: c, response: make(chan *Message, 1)}
+		c.writeRequest(command, arguments, index == len(requests)-1, func(response *Message) { requests[index].response <- response })
+	}
+	return requests
 }
 
 // SendSequentially sends each request once the previous one is answered, from the goroutine that
 // reads the answers, so that it costs what it does in a client with blocking I/O.
-func (c *Client) SendSequentially(command string, argumentsList []Object) []Pending {
+func (c *Client) SendSequentially(command string, argumentsList []any) []Pending {
 	requests := make([]Pending, len(argumentsList))
 	for index := range requests {
 		requests[index] = Pending{client: c, response: make(chan *Message, 1)}
@@ -150,7 +159,7 @@ func (c *Client) SendSequentially(command string, argumentsList []Object) []Pend
 	var sendFrom func(index int)
 	sendFrom = func(index int) {
 		if index < len(requests) {
-			c.writeRequest(command, argumentsList[index], func(response *Message) {
+			c.writeRequest(command, argumentsList[index], true, func(response *Message) {
 				requests[index].response <- response
 				sendFrom(index + 1)
 			})
@@ -160,16 +169,26 @@ func (c *Client) SendSequentially(command string, argumentsList []Object) []Pend
 	return requests
 }
 
-func (c *Client) writeRequest(command string, arguments any, handle func(*Message)) {
+type request struct {
+	Seq       int    `json:"seq"`
+	Type      string `json:"type"`
+	Command   string `json:"command"`
+	Arguments any    `json:"arguments"`
+}
+
+func (c *Client) writeRequest(command string, arguments any, flushes bool, handle func(*Message)) {
 	c.writeMutex.Lock()
 	c.mu.Lock()
 	c.lastSequence++
 	sequence := c.lastSequence
 	c.responses[sequence] = handle
 	c.mu.Unlock()
-	content, err := json.Marshal(Object{"seq": sequence, "type": "request", "command": command, "arguments": arguments})
+	content, err := json.Marshal(request{sequence, "request", command, arguments})
 	if err == nil {
-		_, err = fmt.Fprintf(c.input, "Content-Length: %d\r\n\r\n%s", len(content), content)
+		_, err = fmt.Fprintf(c.writer, "Content-Length: %d\r\n\r\n%s", len(content), content)
+	}
+	if flushes {
+		err = errors.Join(err, c.writer.Flush())
 	}
 	c.writeMutex.Unlock()
 	if err != nil {
