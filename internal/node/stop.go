@@ -69,7 +69,9 @@ func (t *thread) recordHit() {
 		}
 		t.host.applyEffects(t.host.shard.RecordTrap(t.id, record, repeated))
 		// A debugger asks for this thread's variables first, and the answer waits for the commit.
-		t.host.writer.FlushEntries()
+		if t.hit.StepId != 0 {
+			t.host.writer.FlushEntries()
+		}
 	}
 }
 
