@@ -69,9 +69,7 @@ func (t *thread) recordHit() {
 		}
 		t.host.applyEffects(t.host.shard.RecordTrap(t.id, record, repeated))
 		// A debugger asks for this thread's variables first, and the answer waits for the commit.
-		if t.hit.StepId != 0 {
-			t.host.writer.FlushEntries()
-		}
+		t.host.writer.FlushEntries()
 	}
 }
 
