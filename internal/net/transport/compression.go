@@ -11,7 +11,7 @@ const (
 	// compressedFlag is set in the size of a frame whose content is compressed.
 	compressedFlag = 1 << 31
 	// Smaller frames fit in one packet anyway. Larger ones would delay the frames behind them.
-	minCompressedSize = 1 << 13
+	minCompressedSize = 1 << 10
 	maxCompressedSize = 4 << 20
 )
 
