@@ -83,8 +83,8 @@ type Classifier struct {
 	// localEnvironment is that of a local command, and homeDirectory its HOME.
 	localEnvironment []string
 	homeDirectory    string
-	// driverSearches and cacheProblems hold functions that compute their results once.
-	driverSearches, cacheProblems sync.Map
+	// driverSearches and cacheSettings hold functions that compute their results once.
+	driverSearches, cacheSettings sync.Map
 }
 
 // NewClassifier returns an error for a malformed pattern.
@@ -169,8 +169,8 @@ type analysis struct {
 	searchesDirectory bool
 	// edits are in ascending order.
 	edits []edit
-	// hasCompilerCache is set once the command has named one.
-	hasCompilerCache bool
+	// compilerCaches are those that the command has named.
+	compilerCaches []*executable
 }
 
 // edit replaces the bytes from start to end of a command with text.

@@ -123,7 +123,7 @@ func (a *analysis) checkProgram(words []word) error {
 
 // skipCompilerCache applies removal to the command if checkCompilerCache allows that. FindRole keeps any other cache in the command.
 func (a *analysis) skipCompilerCache(cache *executable, name string, removal edit) error {
-	a.hasCompilerCache = true
+	a.compilerCaches = append(a.compilerCaches, cache)
 	if !a.ignoresPlacement {
 		a.edits = append(a.edits, removal)
 		return a.checkCompilerCache(cache, name)

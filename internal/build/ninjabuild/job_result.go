@@ -60,6 +60,8 @@ func (r *scheduler) finishObservation(run *jobRun) {
 	if observer, isSet := run.job.Observer.(*recorder); isSet {
 		run.isObserved, run.job.Observer = observer.fillResult(result), nil
 		run.awaitsObservation = !run.isObserved
+	} else if observer, isSet := run.job.Observer.(*cacheRecorder); isSet {
+		run.awaitsObservation, run.job.Observer = !observer.fillResult(result), nil
 	}
 	for _, output := range run.job.Outputs {
 		run.writtenPaths = append(run.writtenPaths, ninja.ResolvePath(r.files.path, output))

@@ -67,9 +67,15 @@ func (r *scheduler) prepareLocalCommand(t *task) error {
 	if run.isScript {
 		r.beginScript(run)
 	}
-	// A compiler cache decides itself what a compilation depends on. It is skipped only to keep the paths of an earlier observation.
-	if run.isScript || role == commandclassifier.RoleCachedCompilation && run.job.Depfile != "" && !r.state.runs[t.GetName()].GetIsObserved() {
+	if run.isScript {
 		return err
+	}
+	// A compiler cache is skipped only to keep the paths of an earlier observation.
+	if role == commandclassifier.RoleCachedCompilation && run.job.Depfile != "" && !r.state.runs[t.GetName()].GetIsObserved() {
+		if storagePaths := r.classifier.FindCacheStorage(run.job.Command); storagePaths != nil {
+			run.job.Observer = &cacheRecorder{newRecorder(), storagePaths}
+		}
+		return nil
 	}
 	// text has no compiler cache, whose server would inherit the filter, and whose hits would hide what the compiler reads.
 	run.job.Argv[2], run.job.Observer = text, newRecorder()

@@ -69,7 +69,9 @@ func (c *versionCache) listVersions(files *directory, run *jobRun) (versions []p
 	}
 	usedPaths := run.result.UsedPaths
 	if !run.isObserved {
-		usedPaths, versions = c.listNamedInputs(files, run), c.listSearchedDirectories(files, run)
+		usedPaths, versions = append(c.listNamedInputs(files, run), usedPaths...), c.listSearchedDirectories(files, run)
+		slices.Sort(usedPaths)
+		usedPaths = slices.Compact(usedPaths)
 	}
 	for _, name := range run.result.MissedPaths {
 		if !isOwn[name] {
