@@ -19,7 +19,7 @@ func TestCommandSucceedsDespiteAShortageThatNoCheckHasSeen(t *testing.T) {
 	p := startPool(t, poolOptions{nodeCount: 3})
 	node := p.nodes[2]
 	node.moveToSmallDisk()
-	if strings.Contains(node.readLog(), "commands write to the disk") {
+	if strings.Contains(node.readLog(), "their system calls are traced") {
 		t.Skip("a traced command does not run while its agent is paused")
 	}
 	// A paused agent holds up each fork and each open for writing, so the command does both before it waits for its input.

@@ -16,7 +16,6 @@ type hostWriteObserver struct {
 	intercept.Handler
 	shortages   *shortageWatch
 	launcherTID int
-	hasListener bool
 }
 
 // HandlePath asks the other Handler first, because an overlay would cache the result of a lookup that it has not prepared.
@@ -24,9 +23,8 @@ func (o *hostWriteObserver) HandlePath(tid int, path string, effect intercept.Ef
 	if err := o.Handler.HandlePath(tid, path, effect); err != nil {
 		return err
 	}
-	// Without a listener, the thread is in a ptrace stop, and its call has not begun.
-	if tid != o.launcherTID && effect.MayAllocate() && mayLackSpace(tid, path, effect) && o.shortages.traceSystemCalls(tid) && o.hasListener {
-		return intercept.ErrRestart
+	if tid != o.launcherTID && effect.MayAllocate() && mayLackSpace(tid, path, effect) {
+		return o.shortages.traceCall(tid)
 	}
 	return nil
 }

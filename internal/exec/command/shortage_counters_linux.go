@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -31,6 +33,8 @@ type shortageCounters struct {
 	// refusalPaths are the pids.events of the agent's cgroups. killPath has the kills for lack of memory that can hit a command.
 	refusalPaths []string
 	killPath     string
+	// hasFileLimit is set if the host may refuse a file or pipe with ENFILE, which the kernel does not count.
+	hasFileLimit bool
 
 	mutex      sync.Mutex
 	lastSample forkSample
@@ -69,7 +73,23 @@ func newShortageCounters(p *linuxPlatform) *shortageCounters {
 			break
 		}
 	}
+	var host unix.Sysinfo_t
+	_ = unix.Sysinfo(&host) // The address is valid.
+	if c.hasFileLimit = hasReachableFileLimit("/proc/sys/fs", float64(host.Totalram)*float64(host.Unit)); c.hasFileLimit {
+		slog.Info("commands are slower because their system calls are traced", "reason", "the host can reach fs.file-max or fs.pipe-user-pages-hard")
+	}
 	return c
+}
+
+// hasReachableFileLimit reports whether the settings in directory allow ENFILE before memorySize bytes are used up. Those of systemd do not.
+func hasReachableFileLimit(directory string, memorySize float64) bool {
+	const minFileSize = 128 // The kernel's struct file is larger, and is never swapped out.
+	readLimit := func(name string) float64 {
+		content, _ := kernel.ReadFile(directory + "/" + name)
+		limit, _ := strconv.ParseFloat(strings.TrimSpace(string(content)), 64) // The result for a missing setting is 0.
+		return limit
+	}
+	return readLimit("file-max")*minFileSize < memorySize || readLimit("pipe-user-pages-hard") > 0
 }
 
 // findFile returns the first of paths that exists, or "".

@@ -17,6 +17,8 @@ import (
 // A command is therefore spared that while the kernel shows otherwise that nothing was refused:
 //
 //   - A write to a volume cannot fail. Tracing begins before the first call that writes to any other path.
+//   - The limits of inotify can refuse only a command that uses it. Tracing begins before that.
+//   - ENFILE needs a limit that the host can reach. With such a limit, every command is traced.
 //   - shortageCounters proves that no fork was refused. If it cannot, the run is discarded, and the next is traced.
 //
 // A kill for lack of memory is a SIGKILL after which the kernel's counter of such kills has risen.
@@ -30,6 +32,8 @@ type shortageWatch struct {
 	killCount                       atomic.Int64
 	isTracedFromStart, hasHostPaths bool
 	writesToDisk, hasUntracedThread atomic.Bool
+	// hasListener is set by extendWatch.
+	hasListener bool
 	// handleRefusal is nil once it has been called, and after close, because it refers to the build.
 	handleRefusal atomic.Pointer[func(error)]
 	// tracedTIDs holds each live thread that has stopped at a system call.
@@ -48,7 +52,7 @@ func newShortageWatch(t *supervisedTree, handleRefusal func(error), threadLimit 
 	s.killCount.Store(s.counters.readKillCount())
 	s.writesToDisk.Store(t.volume == nil)
 	s.doubtCount, s.isTracedFromStart = s.counters.beginCommand()
-	s.isTracedFromStart = s.isTracedFromStart || t.volume == nil
+	s.isTracedFromStart = s.isTracedFromStart || t.volume == nil || s.counters.hasFileLimit
 	s.hasHostPaths = t.volume != nil && (t.overlay == nil || !t.overlay.IsRoot)
 	s.refusals.IsOwnThreadLimit = s.isOwnThreadLimit
 	return s
@@ -61,9 +65,19 @@ func (s *shortageWatch) extendWatch(watch *tracing.Watch, config *intercept.Conf
 	if config.ReportsOnlyWrites = config.Handler == nil; config.ReportsOnlyWrites {
 		config.Handler, config.WorkingDirectory = absentObserver{}, ""
 	}
+	s.hasListener, config.HandleQuotaUse = hasListener, s.traceCall
 	if s.hasHostPaths {
-		config.Handler = &hostWriteObserver{Handler: config.Handler, shortages: s, launcherTID: watch.LauncherTID, hasListener: hasListener}
+		config.Handler = &hostWriteObserver{Handler: config.Handler, shortages: s, launcherTID: watch.LauncherTID}
 	}
+}
+
+// traceCall returns the answer to a reported call of tid whose result must be read.
+func (s *shortageWatch) traceCall(tid int) error {
+	// Without a listener, the thread is in a ptrace stop, and its call has not begun.
+	if s.traceSystemCalls(tid) && s.hasListener {
+		return intercept.ErrRestart
+	}
+	return nil
 }
 
 func (s *shortageWatch) reportRefusal(cause error) {

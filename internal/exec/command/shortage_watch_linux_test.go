@@ -72,6 +72,7 @@ func TestRunIsDiscardedIfTheHostMayHaveReachedItsThreadLimit(t *testing.T) {
 	t.Parallel()
 	runner := newTestRunner(t, Config{Slots: 1})
 	counters := runner.platform.(*linuxPlatform).counters
+	counters.hasFileLimit = false
 	command := startWatchedScript(t, runner, `until [ -e start ]; do sleep 0.01; done`)
 	counters.mutex.Lock()
 	counters.hostThreadLimit = 1
@@ -86,6 +87,7 @@ func TestOnlyAWriteToTheHostBeginsTracing(t *testing.T) {
 	t.Parallel()
 	runner, hostPath := newTestRunner(t, Config{Slots: 1}), filepath.Join(t.TempDir(), "file")
 	require.NoError(t, os.WriteFile(hostPath, nil, 0o666))
+	runner.platform.(*linuxPlatform).counters.hasFileLimit = false
 	for script, expected := range map[string]bool{
 		`mkdir -p /allstop/work/a/b /tmp/c; touch a/b/d /dev/shm/e; mv a f; ln -s f/b/d g; echo | tee g /dev/null >/dev/stderr; cat "$0"; rm -r f`: false,
 		`echo >> "$0"`:                true,

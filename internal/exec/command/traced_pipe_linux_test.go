@@ -166,7 +166,7 @@ func TestWriteOfAWatchedCommandEndsAsWithoutATracer(t *testing.T) {
 		require.Equal(t, expected, actual, name)
 	}
 	expected, actual := runWatchedAndDirectly(t, program, "sendmsg")
-	knownbug.AllowFailure(t, "K13", expected, actual)
+	t.Run("sendmsg", func(t *testing.T) { knownbug.AllowFailure(t, "K13", expected, actual) })
 }
 
 func TestStartOfTracingInterruptsNoCall(t *testing.T) {

@@ -50,6 +50,8 @@ const (
 	kindOwner
 	// kindSharedObject is a call whose first argument is the key or name of an IPC object.
 	kindSharedObject
+	// kindQuota is a call for Config.HandleQuotaUse.
+	kindQuota
 	// kindRefused fails with ENOSYS, after which programs use older calls.
 	kindRefused
 )
@@ -167,6 +169,7 @@ var callTable = func() map[uint32]callDescription {
 		unix.SYS_BIND:              {kind: kindSocketAddress},
 		unix.SYS_CONNECT:           {kind: kindSocketAddress},
 		multiplexedSocketCall:      {kind: kindMultiplexedSocket},
+		unix.SYS_INOTIFY_INIT1:     {kind: kindQuota},
 		unix.SYS_PTRACE:            {kind: kindTrace},
 		unix.SYS_CHROOT:            {kind: kindMount},
 		unix.SYS_MOUNT:             {kind: kindMount},

@@ -22,6 +22,8 @@ type Config struct {
 	// ReleaseThread must detach the agent from a thread that the command is about to trace. That thread is callerTID
 	// if innerTID is 0, and otherwise the thread with innerTID in the command's PID namespace.
 	ReleaseThread func(callerTID, innerTID int) error
+	// HandleQuotaUse, unless nil, reports a call that takes from a quota which all commands of the account share. It may return ErrRestart.
+	HandleQuotaUse func(tid int) error
 	// ReportsOnlyWrites must be set, and WorkingDirectory empty, if the filter is that of InstallWriteFilter.
 	ReportsOnlyWrites bool
 	// Test must be set if the filter is that of InstallTestFilter.

@@ -115,6 +115,11 @@ func (s *Server) reportCall(c call) error {
 			return nil
 		}
 		return handler.HandleMachineState(errors.New("it uses a System V object or a message queue, which belongs to one machine"))
+	case kindQuota:
+		if s.config.HandleQuotaUse == nil {
+			return nil
+		}
+		return s.config.HandleQuotaUse(c.tid)
 	case kindMount:
 		return handler.HandleUnobservable(errors.New("it tried to mount a file system or to change its root directory"))
 	default:

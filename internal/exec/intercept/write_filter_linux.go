@@ -12,7 +12,7 @@ import (
 
 var getWriteFilter = sync.OnceValue(func() []unix.SockFilter { return buildFilter(unix.SECCOMP_RET_USER_NOTIF, scopeWrites) })
 
-// InstallWriteFilter is InstallTraceFilter, and also intercepts the calls that may need space on the file system of a path.
+// InstallWriteFilter is InstallTraceFilter, and also intercepts the calls that may need space on the file system of a path, or in a quota.
 // Asynchronous I/O, whose results no tracer can read, fails with ENOSYS as under InstallFilter.
 func InstallWriteFilter() (listener *os.File, err error) { return installListener(getWriteFilter()) }
 
@@ -32,7 +32,7 @@ func filterWrite(number uint32, report unix.SockFilter) []unix.SockFilter {
 
 // mayAllocate reports whether scopeWrites reports c, which must be in callTable and must not be ptrace.
 func (c *call) mayAllocate() bool {
-	return slices.ContainsFunc(callTable[c.number].paths, func(argument pathArgument) bool {
+	return callTable[c.number].kind == kindQuota || slices.ContainsFunc(callTable[c.number].paths, func(argument pathArgument) bool {
 		if argument.adjustEffect != nil {
 			return argument.adjustEffect(argument.effect, c.arguments[argument.flagsIndex]).MayAllocate()
 		}

@@ -61,6 +61,8 @@ func (d *RefusalDetector) FindRefusal(stop Stop) error {
 		return fmt.Errorf("a system call of the command failed: %w", errno)
 	case errno == unix.EAGAIN && slices.Contains(forkCallsByABI[entry.architecture], entry.numberOrResult) && !d.IsOwnThreadLimit(stop.TID):
 		return fmt.Errorf("the command could not create a process or thread: %w", errno)
+	case errno == unix.EMFILE && slices.Contains(inotifyCallsByABI[entry.architecture], entry.numberOrResult) && hasFreeDescriptor(stop.TID):
+		return fmt.Errorf("the node's account has reached its limit on inotify instances: %w", errno)
 	case result > 0 && entry.isShortWrite(stop.TID, int(result)):
 		return fmt.Errorf("a write of the command ended after %d bytes: %w", result, unix.ENOSPC)
 	}
@@ -94,6 +96,19 @@ var (
 var forkCallsByABI = map[uint32][]int64{
 	unix.AUDIT_ARCH_X86_64: {435, 56, 57, 58}, unix.AUDIT_ARCH_AARCH64: {435, 220},
 	unix.AUDIT_ARCH_I386: {435, 120, 2, 190}, unix.AUDIT_ARCH_ARM: {435, 120, 2, 190},
+}
+
+// inotifyCallsByABI lists inotify_init1, and inotify_init where it exists.
+var inotifyCallsByABI = map[uint32][]int64{
+	unix.AUDIT_ARCH_X86_64: {294, 253}, unix.AUDIT_ARCH_AARCH64: {26}, unix.AUDIT_ARCH_I386: {332, 291}, unix.AUDIT_ARCH_ARM: {360, 316},
+}
+
+// hasFreeDescriptor is false if the RLIMIT_NOFILE of tid explains an EMFILE.
+func hasFreeDescriptor(tid int) bool {
+	process, _ := procfs.NewProc(tid)
+	limits, _ := process.Limits() // A thread that has been killed needs no descriptor.
+	descriptors, _ := process.FileDescriptors()
+	return uint64(len(slices.DeleteFunc(descriptors, func(descriptor uintptr) bool { return uint64(descriptor) >= limits.OpenFiles }))) < limits.OpenFiles
 }
 
 // nonStorageCallsByABI lists the calls whose ENOSPC is no shortage, and recurs in every run. The result of sigreturn is any
