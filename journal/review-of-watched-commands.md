@@ -36,8 +36,16 @@ These were judged by reasoning.
 
 ## Remainders that had no row
 
-- **shortages-1.** Without tracing, nothing shows that a call has met a limit of the host other than space, threads and kills for memory: `fs.file-max`, the account's inotify limits, or `vm.overcommit_memory=2`. `TestFullFileTableIsAShortage` injects the first. The others are from reading.
-- **rebuilds-5.** A local compilation behind a compiler cache is not observed: `TestLocalCompilationBehindCcacheRunsAfterItsIncbinFileChanges`.
+**shortages-1.** The kernel counts no refusal by `fs.file-max` or by the account's inotify limits. A command is now traced from its first `inotify_init`, and from its start if the host's memory could hold `fs.file-max` files, which systemd's setting rules out.
+Samples of `fs.file-nr` were rejected, because no counter bounds the opens between two. The cost on such a host is not measured. `TestLimitOfTheHostIsAShortage` injects the errors with a filter, since the limits belong to the whole host.
+`ENOMEM` under `vm.overcommit_memory=2` stays open: a runtime that probes for a large reservation gets it in every run, and would then fail like Node.js above. Terminals, keys and pending signals have limits too, from reading.
+
+**rebuilds-5.** A local compilation behind `ccache` is now observed, without the paths that `ccache --show-config` names. A hit shows the files that the cache hashes, such as specs, and `.incbin` is never a hit.
+The depfile and the include path still count, since a hit searches nothing. Ignoring all calls of the cache's own process was rejected, because a hit would then show nothing.
+In Jansson, a clean build had 31 hits of 31, and clearing the cache rebuilt nothing. The test is `TestLocalCompilationBehindCcacheRunsOnlyAfterAChangeOfItsOwnFiles`.
+Other caches, which may compile in a server, and commands that move the cache themselves stay open: `TestCompilationThatSetsItsCacheDirectoryRunsAfterItsIncbinFileChanges`.
+
+**clients-43** was not attempted. The node would have to answer `stat`, `fstat` and `getdents` itself with the client's inode numbers, link counts and owners, which no file report carries yet.
 
 ## Changed tests
 
