@@ -167,7 +167,7 @@ func estimateResponseMemory(response *pb.NodeResponse) int {
 // waitForAnswer fails with errRevisionEnded if the node falls silent, since a new revision then replaces that of the inspection.
 func (s *Server) waitForAnswer(ctx context.Context, inspection *nodeRequest) (response *pb.NodeResponse, err error) {
 	isOver := func() bool { return inspection.isAnswered() || inspection.shown != s.requests.shown }
-	err = s.runWhen(ctx, "node "+string(inspection.node)+", which is overloaded or cannot replicate its event log", isOver, func() error {
+	err = s.runWhen(ctx, "node "+string(inspection.node)+", which is replaying the thread, is overloaded or cannot replicate its event log", isOver, func() error {
 		if response = inspection.response; response == nil {
 			return errRevisionEnded
 		}
