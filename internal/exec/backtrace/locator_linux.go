@@ -164,6 +164,11 @@ func (s *siteSearch) addFunctions() {
 	s.addSymbols(func(name []byte) bool {
 		return bytes.Contains(name, identifier) && !fragmentPattern.Match(name) && s.query.matchesFunction(demangleName(string(name)))
 	})
+	for _, resolver := range table.resolvers {
+		if name := table.getName(resolver); bytes.Contains(name, identifier) && s.query.matchesFunction(demangleName(string(name))) {
+			s.addImplementations(resolver)
+		}
+	}
 }
 
 // addLines adds the first statement of the line in each scope that has one. A line without code stands for the next one in its function.

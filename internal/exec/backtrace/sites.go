@@ -37,6 +37,8 @@ type SiteList struct {
 type Site struct {
 	// Address is as the ELF file counts it, and Offset is the position in that file.
 	Address, Offset uint64
+	// ChoiceAddress, unless 0, is that of a pointer to the chosen code of an indirect function. The site applies only if that is its own address.
+	ChoiceAddress uint64
 	// Code begins with the instruction.
 	Code []byte
 	// Frames is as pb.NativeHit.Frames.

@@ -14,6 +14,8 @@ import (
 type symbolTable struct {
 	// functions is sorted by address.
 	functions []elf.Sym64
+	// resolvers has the indirect functions, whose code only chooses an implementation.
+	resolvers []elf.Sym64
 	names     []byte
 }
 
@@ -29,8 +31,11 @@ func readSymbols(file, debugFile *mappedFile) symbolTable {
 			Name: byteOrder.Uint32(content), Info: content[4], Shndx: byteOrder.Uint16(content[6:]),
 			Value: byteOrder.Uint64(content[8:]), Size: byteOrder.Uint64(content[16:]),
 		}
-		if elf.ST_TYPE(symbol.Info) == elf.STT_FUNC && elf.SectionIndex(symbol.Shndx) != elf.SHN_UNDEF && symbol.Size > 0 && int(symbol.Name) < len(names) {
+		switch isDefined := elf.SectionIndex(symbol.Shndx) != elf.SHN_UNDEF && symbol.Size > 0 && int(symbol.Name) < len(names); {
+		case isDefined && elf.ST_TYPE(symbol.Info) == elf.STT_FUNC:
 			table.functions = append(table.functions, symbol)
+		case isDefined && elf.ST_TYPE(symbol.Info) == elf.STT_GNU_IFUNC:
+			table.resolvers = append(table.resolvers, symbol)
 		}
 	}
 	slices.SortFunc(table.functions, func(a, b elf.Sym64) int { return cmp.Compare(a.Value, b.Value) })

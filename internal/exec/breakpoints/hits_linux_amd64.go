@@ -82,7 +82,7 @@ func (f *Follower) handleArrival(t *thread, registers *unix.PtraceRegs, isAfterS
 func (f *Follower) findHit(t *thread, site *site, registers *unix.PtraceRegs) (hit *pb.Hit) {
 	t.passCount += min(len(site.uses), 1)
 	for _, use := range site.uses {
-		if f.getVersion().findBreakpoint(use.breakpointID) == nil {
+		if f.getVersion().findBreakpoint(use.breakpointID) == nil || !use.isChosen(t, registers) {
 			continue
 		}
 		isTrue, err := use.evaluateCondition(t, registers)
@@ -116,6 +116,16 @@ func (f *Follower) reportHit(t *thread, hit *pb.Hit) {
 		settle()
 		f.config.Tracer.SubmitOperation(func() { t.isAtHit = false })
 	}(f.config.HandleHit)
+}
+
+// isChosen is false at an implementation of an indirect function if the process of t calls another one.
+func (u siteUse) isChosen(t *thread, r *unix.PtraceRegs) bool {
+	if u.ChoiceAddress == 0 {
+		return true
+	}
+	var chosen [8]byte
+	_, _ = t.process.memory.ReadAt(chosen[:], int64(r.Rip-u.Address+u.ChoiceAddress)) // The process may have been killed.
+	return binary.LittleEndian.Uint64(chosen[:]) == r.Rip
 }
 
 func (u siteUse) evaluateCondition(t *thread, r *unix.PtraceRegs) (bool, error) {

@@ -42,3 +42,9 @@ func TestNamesMeanWhatTheyDoInTheSource(t *testing.T) {
 		})
 	}
 }
+
+func TestIndirectFunctionHitsInItsImplementation(t *testing.T) {
+	t.Parallel()
+	hits := newFixture(t, command.FreezerSignal).collectHits([]string{compileProgram(t, "gcc indirect.c")}, &pb.Breakpoint{Function: "strcspn"})
+	assert.Len(t, hits[0], 5)
+}
