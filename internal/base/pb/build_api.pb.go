@@ -537,6 +537,67 @@ func (x *SessionRequest) GetSession() string {
 	return ""
 }
 
+type ConfirmMessageRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Build   ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	Session string                 `protobuf:"bytes,2,opt,name=session" json:"session,omitempty"`
+	// As in the LogLine of the message.
+	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmMessageRequest) Reset() {
+	*x = ConfirmMessageRequest{}
+	mi := &file_allstop_v1_build_api_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmMessageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmMessageRequest) ProtoMessage() {}
+
+func (x *ConfirmMessageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_build_api_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmMessageRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmMessageRequest) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ConfirmMessageRequest) GetBuild() ids.Build {
+	if x != nil {
+		return x.Build
+	}
+	return 0
+}
+
+func (x *ConfirmMessageRequest) GetSession() string {
+	if x != nil {
+		return x.Session
+	}
+	return ""
+}
+
+func (x *ConfirmMessageRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 type AttachRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Build   ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
@@ -556,7 +617,7 @@ type AttachRequest struct {
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_allstop_v1_build_api_proto_msgTypes[6]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +629,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_build_api_proto_msgTypes[6]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +642,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AttachRequest) GetBuild() ids.Build {
@@ -645,7 +706,7 @@ type DetachRequest struct {
 
 func (x *DetachRequest) Reset() {
 	*x = DetachRequest{}
-	mi := &file_allstop_v1_build_api_proto_msgTypes[7]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +718,7 @@ func (x *DetachRequest) String() string {
 func (*DetachRequest) ProtoMessage() {}
 
 func (x *DetachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_build_api_proto_msgTypes[7]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +731,7 @@ func (x *DetachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetachRequest.ProtoReflect.Descriptor instead.
 func (*DetachRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DetachRequest) GetBuild() ids.Build {
@@ -714,7 +775,7 @@ type DebugEvent struct {
 
 func (x *DebugEvent) Reset() {
 	*x = DebugEvent{}
-	mi := &file_allstop_v1_build_api_proto_msgTypes[8]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +787,7 @@ func (x *DebugEvent) String() string {
 func (*DebugEvent) ProtoMessage() {}
 
 func (x *DebugEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_build_api_proto_msgTypes[8]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +800,7 @@ func (x *DebugEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DebugEvent.ProtoReflect.Descriptor instead.
 func (*DebugEvent) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DebugEvent) GetKind() isDebugEvent_Kind {
@@ -882,7 +943,7 @@ type HitLocals struct {
 
 func (x *HitLocals) Reset() {
 	*x = HitLocals{}
-	mi := &file_allstop_v1_build_api_proto_msgTypes[9]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +955,7 @@ func (x *HitLocals) String() string {
 func (*HitLocals) ProtoMessage() {}
 
 func (x *HitLocals) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_build_api_proto_msgTypes[9]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +968,7 @@ func (x *HitLocals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HitLocals.ProtoReflect.Descriptor instead.
 func (*HitLocals) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HitLocals) GetEpoch() ids.Epoch {
@@ -945,7 +1006,7 @@ type SetBreakpointsRequest struct {
 
 func (x *SetBreakpointsRequest) Reset() {
 	*x = SetBreakpointsRequest{}
-	mi := &file_allstop_v1_build_api_proto_msgTypes[10]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1018,7 @@ func (x *SetBreakpointsRequest) String() string {
 func (*SetBreakpointsRequest) ProtoMessage() {}
 
 func (x *SetBreakpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_build_api_proto_msgTypes[10]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1031,7 @@ func (x *SetBreakpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBreakpointsRequest.ProtoReflect.Descriptor instead.
 func (*SetBreakpointsRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetBreakpointsRequest) GetBuild() ids.Build {
@@ -1018,7 +1079,7 @@ type SetBreakpointsResponse struct {
 
 func (x *SetBreakpointsResponse) Reset() {
 	*x = SetBreakpointsResponse{}
-	mi := &file_allstop_v1_build_api_proto_msgTypes[11]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1091,7 @@ func (x *SetBreakpointsResponse) String() string {
 func (*SetBreakpointsResponse) ProtoMessage() {}
 
 func (x *SetBreakpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_build_api_proto_msgTypes[11]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1104,7 @@ func (x *SetBreakpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBreakpointsResponse.ProtoReflect.Descriptor instead.
 func (*SetBreakpointsResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetBreakpointsResponse) GetIds() []uint32 {
@@ -1070,7 +1131,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_allstop_v1_build_api_proto_msgTypes[12]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1143,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_build_api_proto_msgTypes[12]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1156,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ResumeRequest) GetBuild() ids.Build {
@@ -1153,7 +1214,7 @@ type ListMessagesRequest struct {
 
 func (x *ListMessagesRequest) Reset() {
 	*x = ListMessagesRequest{}
-	mi := &file_allstop_v1_build_api_proto_msgTypes[13]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1226,7 @@ func (x *ListMessagesRequest) String() string {
 func (*ListMessagesRequest) ProtoMessage() {}
 
 func (x *ListMessagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_build_api_proto_msgTypes[13]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1239,7 @@ func (x *ListMessagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMessagesRequest.ProtoReflect.Descriptor instead.
 func (*ListMessagesRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListMessagesRequest) GetBuild() ids.Build {
@@ -1219,7 +1280,7 @@ type MessageList struct {
 
 func (x *MessageList) Reset() {
 	*x = MessageList{}
-	mi := &file_allstop_v1_build_api_proto_msgTypes[14]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1292,7 @@ func (x *MessageList) String() string {
 func (*MessageList) ProtoMessage() {}
 
 func (x *MessageList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_build_api_proto_msgTypes[14]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1305,7 @@ func (x *MessageList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageList.ProtoReflect.Descriptor instead.
 func (*MessageList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MessageList) GetMessages() []*PendingMessage {
@@ -1265,7 +1326,7 @@ type QueryThreadRequest struct {
 
 func (x *QueryThreadRequest) Reset() {
 	*x = QueryThreadRequest{}
-	mi := &file_allstop_v1_build_api_proto_msgTypes[15]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1338,7 @@ func (x *QueryThreadRequest) String() string {
 func (*QueryThreadRequest) ProtoMessage() {}
 
 func (x *QueryThreadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_build_api_proto_msgTypes[15]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1351,7 @@ func (x *QueryThreadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryThreadRequest.ProtoReflect.Descriptor instead.
 func (*QueryThreadRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *QueryThreadRequest) GetBuild() ids.Build {
@@ -1324,7 +1385,7 @@ type RestartThreadRequest struct {
 
 func (x *RestartThreadRequest) Reset() {
 	*x = RestartThreadRequest{}
-	mi := &file_allstop_v1_build_api_proto_msgTypes[16]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1397,7 @@ func (x *RestartThreadRequest) String() string {
 func (*RestartThreadRequest) ProtoMessage() {}
 
 func (x *RestartThreadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_build_api_proto_msgTypes[16]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1410,7 @@ func (x *RestartThreadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartThreadRequest.ProtoReflect.Descriptor instead.
 func (*RestartThreadRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RestartThreadRequest) GetBuild() ids.Build {
@@ -1375,7 +1436,7 @@ type ThreadList struct {
 
 func (x *ThreadList) Reset() {
 	*x = ThreadList{}
-	mi := &file_allstop_v1_build_api_proto_msgTypes[17]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1448,7 @@ func (x *ThreadList) String() string {
 func (*ThreadList) ProtoMessage() {}
 
 func (x *ThreadList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_build_api_proto_msgTypes[17]
+	mi := &file_allstop_v1_build_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1461,7 @@ func (x *ThreadList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadList.ProtoReflect.Descriptor instead.
 func (*ThreadList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ThreadList) GetThreads() []*ThreadInfo {
@@ -1462,7 +1523,11 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\blog_loss\x18\x04 \x01(\tR\alogLoss\"@\n" +
 	"\x0eSessionRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
-	"\asession\x18\x02 \x01(\tR\asession\"\xb8\x01\n" +
+	"\asession\x18\x02 \x01(\tR\asession\"c\n" +
+	"\x15ConfirmMessageRequest\x12\x14\n" +
+	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
+	"\asession\x18\x02 \x01(\tR\asession\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xb8\x01\n" +
 	"\rAttachRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x12\x12\n" +
@@ -1534,12 +1599,13 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\n" +
 	"WatchBuild\x12\x1d.allstop.v1.WatchBuildRequest\x1a\x19.allstop.v1.BuildProgress0\x01\x12>\n" +
 	"\tKillBuild\x12\x18.allstop.v1.BuildRequest\x1a\x17.allstop.v1.BuildStatus\x12@\n" +
-	"\bGetTrace\x12\x18.allstop.v1.BuildRequest\x1a\x18.allstop.v1.TraceSegment0\x012\xe1\x06\n" +
+	"\bGetTrace\x12\x18.allstop.v1.BuildRequest\x1a\x18.allstop.v1.TraceSegment0\x012\xa9\a\n" +
 	"\fDebugService\x12=\n" +
 	"\x06Attach\x12\x19.allstop.v1.AttachRequest\x1a\x16.allstop.v1.DebugEvent0\x01\x126\n" +
 	"\x06Detach\x12\x19.allstop.v1.DetachRequest\x1a\x11.allstop.v1.Empty\x12W\n" +
 	"\x0eSetBreakpoints\x12!.allstop.v1.SetBreakpointsRequest\x1a\".allstop.v1.SetBreakpointsResponse\x126\n" +
-	"\x05Start\x12\x1a.allstop.v1.SessionRequest\x1a\x11.allstop.v1.Empty\x12;\n" +
+	"\x05Start\x12\x1a.allstop.v1.SessionRequest\x1a\x11.allstop.v1.Empty\x12F\n" +
+	"\x0eConfirmMessage\x12!.allstop.v1.ConfirmMessageRequest\x1a\x11.allstop.v1.Empty\x12;\n" +
 	"\x05Pause\x12\x1a.allstop.v1.SessionRequest\x1a\x14.allstop.v1.Snapshot0\x01\x126\n" +
 	"\x06Resume\x12\x19.allstop.v1.ResumeRequest\x1a\x11.allstop.v1.Empty\x12?\n" +
 	"\vGetSnapshot\x12\x18.allstop.v1.BuildRequest\x1a\x14.allstop.v1.Snapshot0\x01\x12;\n" +
@@ -1563,7 +1629,7 @@ func file_allstop_v1_build_api_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_build_api_proto_rawDescData
 }
 
-var file_allstop_v1_build_api_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_allstop_v1_build_api_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_allstop_v1_build_api_proto_goTypes = []any{
 	(*Empty)(nil),                  // 0: allstop.v1.Empty
 	(*BuildRequest)(nil),           // 1: allstop.v1.BuildRequest
@@ -1571,91 +1637,94 @@ var file_allstop_v1_build_api_proto_goTypes = []any{
 	(*WatchBuildRequest)(nil),      // 3: allstop.v1.WatchBuildRequest
 	(*BuildProgress)(nil),          // 4: allstop.v1.BuildProgress
 	(*SessionRequest)(nil),         // 5: allstop.v1.SessionRequest
-	(*AttachRequest)(nil),          // 6: allstop.v1.AttachRequest
-	(*DetachRequest)(nil),          // 7: allstop.v1.DetachRequest
-	(*DebugEvent)(nil),             // 8: allstop.v1.DebugEvent
-	(*HitLocals)(nil),              // 9: allstop.v1.HitLocals
-	(*SetBreakpointsRequest)(nil),  // 10: allstop.v1.SetBreakpointsRequest
-	(*SetBreakpointsResponse)(nil), // 11: allstop.v1.SetBreakpointsResponse
-	(*ResumeRequest)(nil),          // 12: allstop.v1.ResumeRequest
-	(*ListMessagesRequest)(nil),    // 13: allstop.v1.ListMessagesRequest
-	(*MessageList)(nil),            // 14: allstop.v1.MessageList
-	(*QueryThreadRequest)(nil),     // 15: allstop.v1.QueryThreadRequest
-	(*RestartThreadRequest)(nil),   // 16: allstop.v1.RestartThreadRequest
-	(*ThreadList)(nil),             // 17: allstop.v1.ThreadList
-	nil,                            // 18: allstop.v1.WatchBuildRequest.ReceivedLineCountsEntry
-	nil,                            // 19: allstop.v1.DebugEvent.LineCountsEntry
-	(BuildState)(0),                // 20: allstop.v1.BuildState
-	(*BuildEnd)(nil),               // 21: allstop.v1.BuildEnd
-	(*LogLine)(nil),                // 22: allstop.v1.LogLine
-	(*SpanBatch)(nil),              // 23: allstop.v1.SpanBatch
-	(*Snapshot)(nil),               // 24: allstop.v1.Snapshot
-	(*LogSegment)(nil),             // 25: allstop.v1.LogSegment
-	(*BreakpointStatus)(nil),       // 26: allstop.v1.BreakpointStatus
-	(*QueryResult)(nil),            // 27: allstop.v1.QueryResult
-	(*Breakpoint)(nil),             // 28: allstop.v1.Breakpoint
-	(StepKind)(0),                  // 29: allstop.v1.StepKind
-	(*NativeHit)(nil),              // 30: allstop.v1.NativeHit
-	(*PendingMessage)(nil),         // 31: allstop.v1.PendingMessage
-	(*Query)(nil),                  // 32: allstop.v1.Query
-	(*ThreadInfo)(nil),             // 33: allstop.v1.ThreadInfo
-	(*TraceSegment)(nil),           // 34: allstop.v1.TraceSegment
-	(*Program)(nil),                // 35: allstop.v1.Program
+	(*ConfirmMessageRequest)(nil),  // 6: allstop.v1.ConfirmMessageRequest
+	(*AttachRequest)(nil),          // 7: allstop.v1.AttachRequest
+	(*DetachRequest)(nil),          // 8: allstop.v1.DetachRequest
+	(*DebugEvent)(nil),             // 9: allstop.v1.DebugEvent
+	(*HitLocals)(nil),              // 10: allstop.v1.HitLocals
+	(*SetBreakpointsRequest)(nil),  // 11: allstop.v1.SetBreakpointsRequest
+	(*SetBreakpointsResponse)(nil), // 12: allstop.v1.SetBreakpointsResponse
+	(*ResumeRequest)(nil),          // 13: allstop.v1.ResumeRequest
+	(*ListMessagesRequest)(nil),    // 14: allstop.v1.ListMessagesRequest
+	(*MessageList)(nil),            // 15: allstop.v1.MessageList
+	(*QueryThreadRequest)(nil),     // 16: allstop.v1.QueryThreadRequest
+	(*RestartThreadRequest)(nil),   // 17: allstop.v1.RestartThreadRequest
+	(*ThreadList)(nil),             // 18: allstop.v1.ThreadList
+	nil,                            // 19: allstop.v1.WatchBuildRequest.ReceivedLineCountsEntry
+	nil,                            // 20: allstop.v1.DebugEvent.LineCountsEntry
+	(BuildState)(0),                // 21: allstop.v1.BuildState
+	(*BuildEnd)(nil),               // 22: allstop.v1.BuildEnd
+	(*LogLine)(nil),                // 23: allstop.v1.LogLine
+	(*SpanBatch)(nil),              // 24: allstop.v1.SpanBatch
+	(*Snapshot)(nil),               // 25: allstop.v1.Snapshot
+	(*LogSegment)(nil),             // 26: allstop.v1.LogSegment
+	(*BreakpointStatus)(nil),       // 27: allstop.v1.BreakpointStatus
+	(*QueryResult)(nil),            // 28: allstop.v1.QueryResult
+	(*Breakpoint)(nil),             // 29: allstop.v1.Breakpoint
+	(StepKind)(0),                  // 30: allstop.v1.StepKind
+	(*NativeHit)(nil),              // 31: allstop.v1.NativeHit
+	(*PendingMessage)(nil),         // 32: allstop.v1.PendingMessage
+	(*Query)(nil),                  // 33: allstop.v1.Query
+	(*ThreadInfo)(nil),             // 34: allstop.v1.ThreadInfo
+	(*TraceSegment)(nil),           // 35: allstop.v1.TraceSegment
+	(*Program)(nil),                // 36: allstop.v1.Program
 }
 var file_allstop_v1_build_api_proto_depIdxs = []int32{
-	20, // 0: allstop.v1.BuildStatus.state:type_name -> allstop.v1.BuildState
-	21, // 1: allstop.v1.BuildStatus.end:type_name -> allstop.v1.BuildEnd
-	18, // 2: allstop.v1.WatchBuildRequest.received_line_counts:type_name -> allstop.v1.WatchBuildRequest.ReceivedLineCountsEntry
-	22, // 3: allstop.v1.BuildProgress.lines:type_name -> allstop.v1.LogLine
+	21, // 0: allstop.v1.BuildStatus.state:type_name -> allstop.v1.BuildState
+	22, // 1: allstop.v1.BuildStatus.end:type_name -> allstop.v1.BuildEnd
+	19, // 2: allstop.v1.WatchBuildRequest.received_line_counts:type_name -> allstop.v1.WatchBuildRequest.ReceivedLineCountsEntry
+	23, // 3: allstop.v1.BuildProgress.lines:type_name -> allstop.v1.LogLine
 	2,  // 4: allstop.v1.BuildProgress.status:type_name -> allstop.v1.BuildStatus
-	23, // 5: allstop.v1.BuildProgress.spans:type_name -> allstop.v1.SpanBatch
-	24, // 6: allstop.v1.DebugEvent.stopped:type_name -> allstop.v1.Snapshot
-	25, // 7: allstop.v1.DebugEvent.logs:type_name -> allstop.v1.LogSegment
+	24, // 5: allstop.v1.BuildProgress.spans:type_name -> allstop.v1.SpanBatch
+	25, // 6: allstop.v1.DebugEvent.stopped:type_name -> allstop.v1.Snapshot
+	26, // 7: allstop.v1.DebugEvent.logs:type_name -> allstop.v1.LogSegment
 	2,  // 8: allstop.v1.DebugEvent.ended:type_name -> allstop.v1.BuildStatus
-	26, // 9: allstop.v1.DebugEvent.breakpoint_status:type_name -> allstop.v1.BreakpointStatus
-	9,  // 10: allstop.v1.DebugEvent.hit_locals:type_name -> allstop.v1.HitLocals
-	19, // 11: allstop.v1.DebugEvent.line_counts:type_name -> allstop.v1.DebugEvent.LineCountsEntry
-	27, // 12: allstop.v1.HitLocals.result:type_name -> allstop.v1.QueryResult
-	28, // 13: allstop.v1.SetBreakpointsRequest.breakpoints:type_name -> allstop.v1.Breakpoint
-	29, // 14: allstop.v1.ResumeRequest.step_kind:type_name -> allstop.v1.StepKind
-	30, // 15: allstop.v1.ResumeRequest.native_step:type_name -> allstop.v1.NativeHit
-	31, // 16: allstop.v1.MessageList.messages:type_name -> allstop.v1.PendingMessage
-	32, // 17: allstop.v1.QueryThreadRequest.query:type_name -> allstop.v1.Query
-	33, // 18: allstop.v1.ThreadList.threads:type_name -> allstop.v1.ThreadInfo
+	27, // 9: allstop.v1.DebugEvent.breakpoint_status:type_name -> allstop.v1.BreakpointStatus
+	10, // 10: allstop.v1.DebugEvent.hit_locals:type_name -> allstop.v1.HitLocals
+	20, // 11: allstop.v1.DebugEvent.line_counts:type_name -> allstop.v1.DebugEvent.LineCountsEntry
+	28, // 12: allstop.v1.HitLocals.result:type_name -> allstop.v1.QueryResult
+	29, // 13: allstop.v1.SetBreakpointsRequest.breakpoints:type_name -> allstop.v1.Breakpoint
+	30, // 14: allstop.v1.ResumeRequest.step_kind:type_name -> allstop.v1.StepKind
+	31, // 15: allstop.v1.ResumeRequest.native_step:type_name -> allstop.v1.NativeHit
+	32, // 16: allstop.v1.MessageList.messages:type_name -> allstop.v1.PendingMessage
+	33, // 17: allstop.v1.QueryThreadRequest.query:type_name -> allstop.v1.Query
+	34, // 18: allstop.v1.ThreadList.threads:type_name -> allstop.v1.ThreadInfo
 	3,  // 19: allstop.v1.BuildService.WatchBuild:input_type -> allstop.v1.WatchBuildRequest
 	1,  // 20: allstop.v1.BuildService.KillBuild:input_type -> allstop.v1.BuildRequest
 	1,  // 21: allstop.v1.BuildService.GetTrace:input_type -> allstop.v1.BuildRequest
-	6,  // 22: allstop.v1.DebugService.Attach:input_type -> allstop.v1.AttachRequest
-	7,  // 23: allstop.v1.DebugService.Detach:input_type -> allstop.v1.DetachRequest
-	10, // 24: allstop.v1.DebugService.SetBreakpoints:input_type -> allstop.v1.SetBreakpointsRequest
+	7,  // 22: allstop.v1.DebugService.Attach:input_type -> allstop.v1.AttachRequest
+	8,  // 23: allstop.v1.DebugService.Detach:input_type -> allstop.v1.DetachRequest
+	11, // 24: allstop.v1.DebugService.SetBreakpoints:input_type -> allstop.v1.SetBreakpointsRequest
 	5,  // 25: allstop.v1.DebugService.Start:input_type -> allstop.v1.SessionRequest
-	5,  // 26: allstop.v1.DebugService.Pause:input_type -> allstop.v1.SessionRequest
-	12, // 27: allstop.v1.DebugService.Resume:input_type -> allstop.v1.ResumeRequest
-	1,  // 28: allstop.v1.DebugService.GetSnapshot:input_type -> allstop.v1.BuildRequest
-	1,  // 29: allstop.v1.DebugService.Refresh:input_type -> allstop.v1.BuildRequest
-	13, // 30: allstop.v1.DebugService.ListMessages:input_type -> allstop.v1.ListMessagesRequest
-	15, // 31: allstop.v1.DebugService.QueryThread:input_type -> allstop.v1.QueryThreadRequest
-	16, // 32: allstop.v1.DebugService.RestartThread:input_type -> allstop.v1.RestartThreadRequest
-	1,  // 33: allstop.v1.DebugService.ListThreads:input_type -> allstop.v1.BuildRequest
-	1,  // 34: allstop.v1.DebugService.GetProgram:input_type -> allstop.v1.BuildRequest
-	4,  // 35: allstop.v1.BuildService.WatchBuild:output_type -> allstop.v1.BuildProgress
-	2,  // 36: allstop.v1.BuildService.KillBuild:output_type -> allstop.v1.BuildStatus
-	34, // 37: allstop.v1.BuildService.GetTrace:output_type -> allstop.v1.TraceSegment
-	8,  // 38: allstop.v1.DebugService.Attach:output_type -> allstop.v1.DebugEvent
-	0,  // 39: allstop.v1.DebugService.Detach:output_type -> allstop.v1.Empty
-	11, // 40: allstop.v1.DebugService.SetBreakpoints:output_type -> allstop.v1.SetBreakpointsResponse
-	0,  // 41: allstop.v1.DebugService.Start:output_type -> allstop.v1.Empty
-	24, // 42: allstop.v1.DebugService.Pause:output_type -> allstop.v1.Snapshot
-	0,  // 43: allstop.v1.DebugService.Resume:output_type -> allstop.v1.Empty
-	24, // 44: allstop.v1.DebugService.GetSnapshot:output_type -> allstop.v1.Snapshot
-	24, // 45: allstop.v1.DebugService.Refresh:output_type -> allstop.v1.Snapshot
-	14, // 46: allstop.v1.DebugService.ListMessages:output_type -> allstop.v1.MessageList
-	27, // 47: allstop.v1.DebugService.QueryThread:output_type -> allstop.v1.QueryResult
-	0,  // 48: allstop.v1.DebugService.RestartThread:output_type -> allstop.v1.Empty
-	17, // 49: allstop.v1.DebugService.ListThreads:output_type -> allstop.v1.ThreadList
-	35, // 50: allstop.v1.DebugService.GetProgram:output_type -> allstop.v1.Program
-	35, // [35:51] is the sub-list for method output_type
-	19, // [19:35] is the sub-list for method input_type
+	6,  // 26: allstop.v1.DebugService.ConfirmMessage:input_type -> allstop.v1.ConfirmMessageRequest
+	5,  // 27: allstop.v1.DebugService.Pause:input_type -> allstop.v1.SessionRequest
+	13, // 28: allstop.v1.DebugService.Resume:input_type -> allstop.v1.ResumeRequest
+	1,  // 29: allstop.v1.DebugService.GetSnapshot:input_type -> allstop.v1.BuildRequest
+	1,  // 30: allstop.v1.DebugService.Refresh:input_type -> allstop.v1.BuildRequest
+	14, // 31: allstop.v1.DebugService.ListMessages:input_type -> allstop.v1.ListMessagesRequest
+	16, // 32: allstop.v1.DebugService.QueryThread:input_type -> allstop.v1.QueryThreadRequest
+	17, // 33: allstop.v1.DebugService.RestartThread:input_type -> allstop.v1.RestartThreadRequest
+	1,  // 34: allstop.v1.DebugService.ListThreads:input_type -> allstop.v1.BuildRequest
+	1,  // 35: allstop.v1.DebugService.GetProgram:input_type -> allstop.v1.BuildRequest
+	4,  // 36: allstop.v1.BuildService.WatchBuild:output_type -> allstop.v1.BuildProgress
+	2,  // 37: allstop.v1.BuildService.KillBuild:output_type -> allstop.v1.BuildStatus
+	35, // 38: allstop.v1.BuildService.GetTrace:output_type -> allstop.v1.TraceSegment
+	9,  // 39: allstop.v1.DebugService.Attach:output_type -> allstop.v1.DebugEvent
+	0,  // 40: allstop.v1.DebugService.Detach:output_type -> allstop.v1.Empty
+	12, // 41: allstop.v1.DebugService.SetBreakpoints:output_type -> allstop.v1.SetBreakpointsResponse
+	0,  // 42: allstop.v1.DebugService.Start:output_type -> allstop.v1.Empty
+	0,  // 43: allstop.v1.DebugService.ConfirmMessage:output_type -> allstop.v1.Empty
+	25, // 44: allstop.v1.DebugService.Pause:output_type -> allstop.v1.Snapshot
+	0,  // 45: allstop.v1.DebugService.Resume:output_type -> allstop.v1.Empty
+	25, // 46: allstop.v1.DebugService.GetSnapshot:output_type -> allstop.v1.Snapshot
+	25, // 47: allstop.v1.DebugService.Refresh:output_type -> allstop.v1.Snapshot
+	15, // 48: allstop.v1.DebugService.ListMessages:output_type -> allstop.v1.MessageList
+	28, // 49: allstop.v1.DebugService.QueryThread:output_type -> allstop.v1.QueryResult
+	0,  // 50: allstop.v1.DebugService.RestartThread:output_type -> allstop.v1.Empty
+	18, // 51: allstop.v1.DebugService.ListThreads:output_type -> allstop.v1.ThreadList
+	36, // 52: allstop.v1.DebugService.GetProgram:output_type -> allstop.v1.Program
+	36, // [36:53] is the sub-list for method output_type
+	19, // [19:36] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name
@@ -1671,7 +1740,7 @@ func file_allstop_v1_build_api_proto_init() {
 	file_allstop_v1_pool_proto_init()
 	file_allstop_v1_snapshot_proto_init()
 	file_allstop_v1_trace_proto_init()
-	file_allstop_v1_build_api_proto_msgTypes[8].OneofWrappers = []any{
+	file_allstop_v1_build_api_proto_msgTypes[9].OneofWrappers = []any{
 		(*DebugEvent_Stopped)(nil),
 		(*DebugEvent_Running)(nil),
 		(*DebugEvent_Logs)(nil),
@@ -1686,7 +1755,7 @@ func file_allstop_v1_build_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_build_api_proto_rawDesc), len(file_allstop_v1_build_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -216,6 +216,7 @@ const (
 	DebugService_Detach_FullMethodName         = "/allstop.v1.DebugService/Detach"
 	DebugService_SetBreakpoints_FullMethodName = "/allstop.v1.DebugService/SetBreakpoints"
 	DebugService_Start_FullMethodName          = "/allstop.v1.DebugService/Start"
+	DebugService_ConfirmMessage_FullMethodName = "/allstop.v1.DebugService/ConfirmMessage"
 	DebugService_Pause_FullMethodName          = "/allstop.v1.DebugService/Pause"
 	DebugService_Resume_FullMethodName         = "/allstop.v1.DebugService/Resume"
 	DebugService_GetSnapshot_FullMethodName    = "/allstop.v1.DebugService/GetSnapshot"
@@ -238,6 +239,8 @@ type DebugServiceClient interface {
 	SetBreakpoints(ctx context.Context, in *SetBreakpointsRequest, opts ...grpc.CallOption) (*SetBreakpointsResponse, error)
 	// Starts a build that waits for this session. Does nothing to one that has started.
 	Start(ctx context.Context, in *SessionRequest, opts ...grpc.CallOption) (*Empty, error)
+	// Says that the session has received the message of a logpoint on the client, whose process waits for that.
+	ConfirmMessage(ctx context.Context, in *ConfirmMessageRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Returns once the stop is published. Without a session, holds the build until a resume.
 	Pause(ctx context.Context, in *SessionRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Snapshot], error)
 	// FAILED_PRECONDITION if the epoch is not the open one.
@@ -306,6 +309,16 @@ func (c *debugServiceClient) Start(ctx context.Context, in *SessionRequest, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, DebugService_Start_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *debugServiceClient) ConfirmMessage(ctx context.Context, in *ConfirmMessageRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, DebugService_ConfirmMessage_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -449,6 +462,8 @@ type DebugServiceServer interface {
 	SetBreakpoints(context.Context, *SetBreakpointsRequest) (*SetBreakpointsResponse, error)
 	// Starts a build that waits for this session. Does nothing to one that has started.
 	Start(context.Context, *SessionRequest) (*Empty, error)
+	// Says that the session has received the message of a logpoint on the client, whose process waits for that.
+	ConfirmMessage(context.Context, *ConfirmMessageRequest) (*Empty, error)
 	// Returns once the stop is published. Without a session, holds the build until a resume.
 	Pause(*SessionRequest, grpc.ServerStreamingServer[Snapshot]) error
 	// FAILED_PRECONDITION if the epoch is not the open one.
@@ -485,6 +500,9 @@ func (UnimplementedDebugServiceServer) SetBreakpoints(context.Context, *SetBreak
 }
 func (UnimplementedDebugServiceServer) Start(context.Context, *SessionRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Start not implemented")
+}
+func (UnimplementedDebugServiceServer) ConfirmMessage(context.Context, *ConfirmMessageRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmMessage not implemented")
 }
 func (UnimplementedDebugServiceServer) Pause(*SessionRequest, grpc.ServerStreamingServer[Snapshot]) error {
 	return status.Error(codes.Unimplemented, "method Pause not implemented")
@@ -595,6 +613,24 @@ func _DebugService_Start_Handler(srv interface{}, ctx context.Context, dec func(
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(DebugServiceServer).Start(ctx, req.(*SessionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _DebugService_ConfirmMessage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfirmMessageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DebugServiceServer).ConfirmMessage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: DebugService_ConfirmMessage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DebugServiceServer).ConfirmMessage(ctx, req.(*ConfirmMessageRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -751,6 +787,10 @@ var DebugService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Start",
 			Handler:    _DebugService_Start_Handler,
+		},
+		{
+			MethodName: "ConfirmMessage",
+			Handler:    _DebugService_ConfirmMessage_Handler,
 		},
 		{
 			MethodName: "Resume",

@@ -26,7 +26,7 @@ func (p clientPasses) CountPass(ctx context.Context, breakpointID uint32) bool {
 	return awaitAnswer(ctx, answer)
 }
 
-// TryWriteMessage returns once the coordinator has passed the sealed message on.
+// TryWriteMessage returns once the debug session has confirmed the sealed message.
 func (p clientPasses) TryWriteMessage(ctx context.Context, message *pb.NativeMessage) bool {
 	request := &pb.HitCountRequest{BreakpointId: message.BreakpointId, Thread: p.thread, SealedMessage: sealMessage(message.Text)}
 	p.gate.mutex.Lock()

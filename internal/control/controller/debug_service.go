@@ -115,6 +115,14 @@ func (s *debugService) Start(ctx context.Context, request *pb.SessionRequest) (*
 	return &pb.Empty{}, access.server.Start(ctx, access.user.Name, request)
 }
 
+func (s *debugService) ConfirmMessage(ctx context.Context, request *pb.ConfirmMessageRequest) (*pb.Empty, error) {
+	access, err := s.routeRequest(ctx, request.Build)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.Empty{}, access.server.ConfirmMessage(ctx, access.user.Name, request)
+}
+
 func (s *debugService) Pause(request *pb.SessionRequest, stream grpc.ServerStreamingServer[pb.Snapshot]) error {
 	ctx := stream.Context()
 	access, err := s.routeInspection(ctx, request.Build)

@@ -52,18 +52,19 @@ func (s *Server) answerHitCounts() {
 		return
 	}
 	for _, waiting := range s.hitCountRequests {
-		answer := &pb.HitCountResponse{Id: waiting.request.Id}
 		if request := waiting.request; len(request.SealedMessage) > 0 {
-			// The session drops a repetition by its sequence.
-			s.enqueueLines([]*pb.LogLine{{
-				Shard: uint32(ids.ClientShard), Sequence: request.Id, Thread: request.Thread, Node: ids.ClientNode, Text: request.SealedMessage, LogpointId: request.BreakpointId,
-			}})
-		} else if breakpoint := s.breakpoints[request.BreakpointId]; breakpoint != nil {
-			answer.Satisfied = breakpoint.countPass(request.Shard, request.Ordinal)
+			s.addClientMessage(request)
+		} else {
+			breakpoint := s.breakpoints[request.BreakpointId]
+			s.answerRequest(waiting.node, request, breakpoint != nil && breakpoint.countPass(request.Shard, request.Ordinal))
 		}
-		s.sendFrame(waiting.node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_HitCountResponse{HitCountResponse: answer}})
 	}
 	s.hitCountRequests = nil
+	s.answerClientMessages(func(request *pb.HitCountRequest) bool { return !s.hasLogpointSession(request.BreakpointId) })
+}
+
+func (s *Server) answerRequest(node ids.Node, request *pb.HitCountRequest, isSatisfied bool) {
+	s.sendFrame(node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_HitCountResponse{HitCountResponse: &pb.HitCountResponse{Id: request.Id, Satisfied: isSatisfied}}})
 }
 
 func (b *activeBreakpoint) advancePassCount() {

@@ -76,6 +76,8 @@ type Server struct {
 	breakpoints      map[uint32]*activeBreakpoint
 	lastBreakpointID uint32
 	hitCountRequests []hitCountRequest
+	// clientMessages are the unconfirmed messages of logpoints on the client, in the order of their arrival.
+	clientMessages []*pb.HitCountRequest
 
 	output    heldOutput
 	requests  requestTable

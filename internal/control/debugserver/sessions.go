@@ -120,6 +120,7 @@ func (s *Server) openStream(session *session, stream *eventStream) error {
 	state := s.describeState()
 	state.LineCounts = maps.Clone(s.output.publishedLineCounts)
 	s.enqueueEvent(session, state)
+	s.sendClientMessages(s.clientMessages...)
 	if notice := s.DescribeMissingBreakpoints(); notice != "" {
 		s.enqueueEvent(session, newNotice("%s", notice))
 	}

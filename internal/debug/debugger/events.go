@@ -92,12 +92,15 @@ type eventStream struct {
 	heldLines []*pb.LogLine
 	// endedEpoch is the epoch that repeatResume has ended on this connection, or 0. The stream may still hold revisions of it.
 	endedEpoch ids.Epoch
+	// confirmMessage does not block.
+	confirmMessage func(sequence uint64)
 }
 
 // openStream returns once the coordinator knows the session.
 func (s *Session) openStream(ctx context.Context, handle func(Event)) error {
 	streamContext := client.WithLongOutageTimeout(s.startEvents(ctx, handle))
 	stream := &eventStream{session: s, handle: s.events.deliverEvent, attached: make(chan error, 1), lineCounts: map[uint32]uint64{}}
+	stream.confirmMessage = func(sequence uint64) { go s.confirmMessage(streamContext, sequence) }
 	s.watchStatus = sync.OnceFunc(func() { go s.reportWaitingReasons(streamContext, stream.handle) })
 	go stream.runStream(streamContext)
 	select {
@@ -109,6 +112,17 @@ func (s *Session) openStream(ctx context.Context, handle func(Event)) error {
 	case <-ctx.Done():
 		s.Close()
 		return ctx.Err()
+	}
+}
+
+// confirmMessage releases the local process that has written the message of a logpoint. Without its session, the coordinator does that itself.
+func (s *Session) confirmMessage(ctx context.Context, sequence uint64) {
+	request := &pb.ConfirmMessageRequest{Build: s.GetBuild(), Session: s.id, Sequence: sequence}
+	for {
+		_, err := callMethod(ctx, s.pool, s.GetBuild(), pb.DebugServiceClient.ConfirmMessage, request)
+		if err == nil || status.Code(err) == codes.NotFound || !wakeup.SleepFor(ctx, reconnectDelay) {
+			return
+		}
 	}
 }
 
@@ -330,6 +344,9 @@ func (e *eventStream) handleRunning(err error) {
 
 func (e *eventStream) handleLines(lines []*pb.LogLine) {
 	for _, line := range lines {
+		if ids.Shard(line.Shard) == ids.ClientShard {
+			e.confirmMessage(line.Sequence)
+		}
 		if line.Sequence > e.lineCounts[line.Shard] {
 			e.lineCounts[line.Shard] = line.Sequence
 			e.heldLines = append(e.heldLines, line)

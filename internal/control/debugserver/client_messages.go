@@ -1,0 +1,61 @@
+package debugserver
+
+import (
+	"context"
+	"slices"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+)
+
+// The message of a logpoint on the client is in no log. The client repeats its request to each new coordinator until it has an
+// answer, and gets that only once the session of the logpoint has confirmed the message or has ended. So no failure loses one.
+
+// addClientMessage also takes the repetition of a request.
+func (s *Server) addClientMessage(request *pb.HitCountRequest) {
+	if !slices.ContainsFunc(s.clientMessages, func(known *pb.HitCountRequest) bool { return known.Id == request.Id }) {
+		s.clientMessages = append(s.clientMessages, request)
+		s.sendClientMessages(request)
+	}
+}
+
+// sendClientMessages may repeat messages, since a session drops a repetition by its sequence.
+func (s *Server) sendClientMessages(requests ...*pb.HitCountRequest) {
+	for _, request := range requests {
+		s.enqueueLines([]*pb.LogLine{{
+			Shard: uint32(ids.ClientShard), Sequence: request.Id, Thread: request.Thread, Node: ids.ClientNode, Text: request.SealedMessage, LogpointId: request.BreakpointId,
+		}})
+	}
+}
+
+func (s *Server) answerClientMessages(isSelected func(*pb.HitCountRequest) bool) {
+	s.clientMessages = slices.DeleteFunc(s.clientMessages, func(request *pb.HitCountRequest) bool {
+		isAnswered := isSelected(request)
+		if isAnswered {
+			s.answerRequest(ids.ClientNode, request, false)
+		}
+		return isAnswered
+	})
+}
+
+func (s *Server) hasLogpointSession(logpointID uint32) bool {
+	for _, session := range s.sessions {
+		if session.logpointIDs[logpointID] {
+			return true
+		}
+	}
+	return false
+}
+
+// ConfirmMessage lets the process that has written the message go on. It does nothing for a message that is not awaited.
+func (s *Server) ConfirmMessage(ctx context.Context, user string, request *pb.ConfirmMessageRequest) error {
+	return s.runAfterTakeover(ctx, func() error {
+		session, err := s.findSession(user, request.Session)
+		if err == nil {
+			s.answerClientMessages(func(message *pb.HitCountRequest) bool {
+				return message.Id == request.Sequence && session.logpointIDs[message.BreakpointId]
+			})
+		}
+		return err
+	})
+}
