@@ -1,0 +1,31 @@
+# An independent test of native debugging
+
+**Problem** Native breakpoints, steps and stops at crashes had been tested only by their authors. An independent model used them in the terminal debugger, on Jansson 2.14, GoogleTest 1.12's samples and small programs, with GCC 12 and Clang 14, and compared them with GDB 13.
+
+| Find | Cause | End | Test |
+|---|---|---|---|
+| A condition or logpoint read a global variable in place of a static one of a constructor or inlined function | Only the abstract origin has that variable | Fixed | `TestNamesMeanWhatTheyDoInTheSource` |
+| The same for an inherited member, and for one that a lambda of Clang had captured | Only the unit with a class's virtual table defines it; Clang's `this` is the closure | Fixed | the same |
+| A name of an enclosing namespace, class or local enumeration was refused as ambiguous | Globals were matched by their suffix alone | Fixed | the same |
+| A logpoint printed the bytes after a `char` array without a terminator | | Fixed | the same |
+| `break strcmp` missed all 100 calls, without a notice | It is an indirect function | Fixed: each function whose address the resolver takes is a site, and the library's own pointer selects one. Without that, `strcspn` hit twice | `TestIndirectFunctionHitsInItsImplementation` |
+| A failover lost one of 3,000 messages of a logpoint on the client, in 3 of 3 runs | The new coordinator answered the client before the session had reconnected | Fixed | `TestMessagesOfLogpointsOnTheClientSurviveAFailover` |
+| [native-5](bugs/native-5.md), [crashes-2](bugs/crashes-2.md) | | Open | |
+
+**Rule** A local process waits at a logpoint until the session has confirmed the message, or has ended. That costs one more round trip for each message.
+Waiting only for a connected session would still lose what its stream had queued, and the build's log is no place for text that only one machine can read.
+
+## What held
+
+- A drain, `SIGTERM`, `SIGKILL` and a restart of all controllers, each once at a hit, during steps and at a crash, gave no wrong value, lost hit or hang.
+- `--repeat until-fail` stopped in the one run whose condition held, and 5 runs with 4 threads wrote exactly their 1,000 messages.
+- With logpoints on 275 lines of Jansson's `load.c`, the Debug build had GDB's count on each line. RelWithDebInfo had it on 265.
+  On the other 10, GDB counted more. Five that were examined have no row in the line table, so Allstop says that there is no code, and GDB stops elsewhere.
+
+## As in GDB
+
+- Where GCC has copied a statement within one block, only the first copy has a trap. Line 586 of `load.c` has 41 passes, and at `-O2` both debuggers count none.
+- At `-O2`, `next` can stop on a line of an inlined callee. Both debuggers did so on the same lines of GoogleTest.
+- Clang 14 does not say to which function the static variable of an always inlined one belongs, so both read a global variable of that name.
+
+Not examined: the 15 generated optimized programs whose steps differ from GDB's, and storms on an idle machine.
