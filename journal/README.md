@@ -199,6 +199,7 @@ These describe designs that have been replaced. Their measurements explain why.
 | [first-failure](first-failure.md) | Stops at crashes, core files without a second run, and repeated tests |
 | [forced-sigtrap](forced-sigtrap.md) | Traps that keep a program's mask and handler of `SIGTRAP` |
 | [native-steps](native-steps.md) | Steps and logpoints in native code, and hits that come together |
+| [native-review](native-review.md) | An independent test of native debugging, against GDB and under faults |
 | [output-backups](output-backups.md) | A command returns once its outputs have a backup |
 | [local-observation](local-observation.md) | Observing local compilations, dating removals, and daemons under the filter |
 | [rebuild-rules](rebuild-rules.md) | Two rules for rebuilds |

@@ -32,7 +32,7 @@ there when the breakpoint returned. `TestBreakpointIsRemovedAtItsHitAndSetAgain`
 ## Logpoints
 
 On a node, a message is a log line of the thread's shard. The client has no shard, and the memory of its processes must stay there. A stream on its local socket would lose the
-order with stops, and the last messages. So the message goes through the coordinator, encrypted with a key in the user's cache directory. It is lost if the session has no connection just then.
+order with stops, and the last messages. So the message goes through the coordinator, encrypted with a key in the user's cache directory. At first it was lost if the session had no connection just then; [native-review](native-review.md) has the fix.
 A condition reveals memory bit by bit, so the client ignores the conditions and logpoints of other users.
 
 | Row | End | Test |
