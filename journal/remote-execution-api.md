@@ -45,4 +45,14 @@ The hint is part of the key only when it is set, so existing entries stay valid.
 | Malformed trees, paths that leave the root, wrong digests, oversized requests, damaged blobs, other users | `internal/build/reapi/server_linux_test.go` |
 | Generated requests agree with a model of the storage and of trees | `internal/build/reapi/model_linux_test.go` |
 
-No case was checked against Buildbarn.
+Neither Buildbarn nor `rexec` was run against the endpoint, and its cost for each action was not measured.
+
+## Real workspaces
+
+These are single runs on one overloaded host, on local pools with two slots for each node, so they say nothing about speed.
+
+| Run | Result |
+|---|---|
+| Bazel 7.7.1, seven tests of Abseil 20230125.3 with GoogleTest 1.12.1: 242 actions on four nodes. A pause of five minutes, during which one node was killed. | All tests passed, as locally, and all 184 objects, shared libraries and test programs equalled those of a local build. Six tests ran on the client, because this preceded the rule about NUMA. |
+| The same after `bazel clean` and a restart of the pool, with that rule | 185 cache hits, 57 actions on nodes and none on the client, with the same outputs and verdicts |
+| Bazel 9.0.0, a library, a program, a generated header and a test | The same programs and verdict as locally |
