@@ -71,6 +71,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [idle-level](idle-level.md) | What a member keeps after its load has ended |
 | [debug-state-copies](debug-state-copies.md) | Resumes and breakpoints during a Raft election |
 | [coordinator-loop](coordinator-loop.md) | One event loop for a coordinator |
+| [stop-roofline](stop-roofline.md) | The hops and packets from a hit to the picture, beside a bare barrier; listing 4,000 stacks |
 | [snapshot-path](snapshot-path.md) | From the last report to `stopped` |
 | [controller-memory](controller-memory.md) | Collecting between stops, against a heap floor |
 | [session-load](session-load.md) | Why 40 sessions slow another build on one host |
