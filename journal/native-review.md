@@ -20,7 +20,9 @@ Waiting only for a connected session would still lose what its stream had queued
 - A drain, `SIGTERM`, `SIGKILL` and a restart of all controllers, each once at a hit, during steps and at a crash, gave no wrong value, lost hit or hang.
 - `--repeat until-fail` stopped in the one run whose condition held, and 5 runs with 4 threads wrote exactly their 1,000 messages.
 - With logpoints on 275 lines of Jansson's `load.c`, the Debug build had GDB's count on each line. RelWithDebInfo had it on 265.
-  On the other 10, GDB counted more. Five that were examined have no row in the line table, so Allstop says that there is no code, and GDB stops elsewhere.
+  On the other 10, GDB counted more. Four of the five that were examined have no row in the line table, so GDB's stops were on other lines.
+- In Jansson at `-O2`, from GCC and from Clang, over 10,000 values of numeric variables in logpoints equalled GDB's. The only differences were stale stack addresses, which depend on the environment.
+  Fewer than 100 values that GDB could compute were unavailable. One `while` line also hit at its repetitions, where GDB stops only at its entry.
 
 ## As in GDB
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"syscall"
 	"testing"
 
 	"github.com/google/go-dap"
@@ -31,7 +32,12 @@ func TestMessagesOfLogpointsOnTheClientSurviveAFailover(t *testing.T) {
 		event, err := e.WaitForEvent(harness.NewContext(t), "output")
 		require.NoError(t, err)
 		if messages = append(messages, regexp.MustCompile(`pass \d+;`).FindAllString(string(event.Body), -1)...); len(messages) > 0 && coordinator != nil {
+			// The client reaches the new coordinator before the session can.
+			require.NoError(t, e.GetProcess().Signal(syscall.SIGSTOP))
 			coordinator.KillProcess()
+			pool.Client.PauseBuild(build)
+			pool.Client.RunAllstop("resume", build).RequireSuccess(t)
+			require.NoError(t, e.GetProcess().Signal(syscall.SIGCONT))
 			coordinator = nil
 		}
 	}
