@@ -79,7 +79,8 @@ func TestStopFreezesALocalEdge(t *testing.T) {
 // The command of a suspended client goes on running, so its thread must not be shown as stopped.
 func TestSuspendedClientMakesAStopPartial(t *testing.T) {
 	runInModes(t, []mode{withPool}, func(t *testing.T, p *project) {
-		p.addEdge("ticker:", tickScript)
+		// A fork would wait for the client, which is its tracer.
+		p.addEdge("ticker:", strings.Replace(tickScript, "sleep 0.005", "for digit in "+strings.Repeat("0 ", 3000)+"; do :; done", 1))
 		p.addStatements(formatEdge("remote:", wrapScript(waitAtGate+" && touch remote")))
 		client := p.startUntilGate("--remote", "evaluate")
 		p.waitForTick()

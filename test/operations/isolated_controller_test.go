@@ -118,7 +118,7 @@ func TestOneRestartedNodeDoesNotConfirmRestoredControllers(t *testing.T) {
 	restoreDisk()
 	startDaemons(p.controllers[0], p.nodes[0])
 	p.controllers[0].waitForHealthReason("the controllers have lost state")
-	requireRefusal(t, p.runAs("operator", "wait", build), 3, "the controllers have lost state")
+	requireRefusal(t, p.runAs("operator", "logs", build), 3, "the controllers have lost state")
 }
 
 func TestClientRefusesARevokedControllerAtItsOnlyAddress(t *testing.T) {

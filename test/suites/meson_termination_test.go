@@ -44,16 +44,16 @@ set +m; trap "kill $!; exit 1" TERM; wait_for_file started; : >ready; wait_for_f
 set +m; trap '' TERM; (wait_for_file released; : >survivor) & : >ready; wait`,
 }
 
-// endMesonTest runs command until the test times out, or until signal if that is not 0, and returns the files that the test leaves.
-func endMesonTest(t *testing.T, directory string, command *exec.Cmd, signal syscall.Signal) map[string]string {
+// endMesonTest runs command until the test times out, or until signal if that is not 0, and returns the files that the test leaves and the result of Wait.
+func endMesonTest(t *testing.T, directory string, command *exec.Cmd, signal syscall.Signal) (files map[string]string, exitErr error) {
 	require.NoError(t, command.Start())
 	if waitForPath(t, directory+"/data/ready"); signal != 0 {
 		require.NoError(t, command.Process.Signal(signal))
 	}
-	require.Error(t, command.Wait())
+	exitErr = command.Wait()
 	require.NoError(t, os.WriteFile(directory+"/data/released", nil, 0o644))
 	waitForPath(t, directory+"/data/finished")
-	return describeTree(t, directory+"/data")
+	return describeTree(t, directory+"/data"), exitErr
 }
 
 func TestLocalMesonTestEndsAsUnderMeson(t *testing.T) {
@@ -65,8 +65,11 @@ func TestLocalMesonTestEndsAsUnderMeson(t *testing.T) {
 				runWithAndWithoutPool(t, func(t *testing.T, c *comparison, newCommand func(string) *exec.Cmd) {
 					script := ": $USER_TOKEN; " + script
 					reference, project := c.createMesonScriptProject(script, timeoutSeconds), c.createMesonScriptProject(script, timeoutSeconds)
-					expected := endMesonTest(t, reference, c.newCommand(reference, "meson", "test", "-C", "build"), signal)
-					require.Equal(t, expected, endMesonTest(t, project, newCommand(project), signal))
+					// After SIGTERM, Meson itself sometimes exits with 0.
+					expected, _ := endMesonTest(t, reference, c.newCommand(reference, "meson", "test", "-C", "build"), signal)
+					actual, err := endMesonTest(t, project, newCommand(project), signal)
+					require.Error(t, err)
+					require.Equal(t, expected, actual)
 				})
 			})
 		}
