@@ -32,7 +32,7 @@ func requireNoTimeoutAfterAgentPause(t *testing.T, exitCode int) {
 	const timeout = 10 * time.Second
 	const source = `
 def run_script(exit_code):
-    script = "sleep %s; exit %d" % (get_param("duration"), exit_code)
+    script = "test -e %s/killed || sleep %s; exit %d" % (get_param("directory"), get_param("duration"), exit_code)
     result = run_command(["sh", "-c", script], timeout_ms = get_param("timeout_ms", 0), check = False)
     return [result.exit_code, result.timed_out]
 def main():
@@ -41,10 +41,13 @@ def main():
 `
 	// No other node has the label, so the threads stay however long the pause is.
 	cluster, duration := harness.StartCluster(t, 4, "--slots", "8"), fmt.Sprintf("3000.%d%03d", os.Getpid(), exitCode)
-	build := cluster.SubmitProgram(source, "duration="+duration, fmt.Sprint("timeout_ms=", timeout.Milliseconds()), fmt.Sprint("exit_code=", exitCode))
+	// The node repeats a run if the host has forked so often during the pause that it may have refused a fork of the command.
+	directory := harness.CreateSearchableDirectory(t)
+	build := cluster.SubmitProgram(source, "directory="+directory, "duration="+duration, fmt.Sprint("timeout_ms=", timeout.Milliseconds()), fmt.Sprint("exit_code=", exitCode))
 	harness.WaitUntil(t, "all commands run", func() bool { return len(e2e.ListProcesses("sleep", duration)) == 8 })
 	deadline := time.Now().Add(timeout)
 	cluster.SendSignal("node-3", syscall.SIGSTOP)
+	e2e.CreateFile(t, directory+"/killed")
 	for _, pid := range e2e.ListProcesses("sleep", duration) {
 		require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
 	}
