@@ -246,7 +246,10 @@ func TestEdgeWaitsWhileNoRegisteredNodeHasItsLabels(t *testing.T) {
 	harness.WaitUntil(t, "the node is removed", func() bool { return pool.Client.RunAllstop("nodes", "remove", removedNodes[0].Name).ExitCode == 0 })
 	client.waitForOutput(lossNotice)
 	w.writeFile("open", "")
-	client.waitForOutput("waiting for a live node with the labels")
+	// The client prints the reason once, which may be before lossNotice.
+	harness.WaitUntil(t, "the build waits for a node with the labels", func() bool {
+		return strings.Contains(pool.Client.RunAllstop("ps", "--json").Stdout, "waiting for a live node with the labels")
+	})
 	pool.AddNode(labelFlags...)
 	client.requireExit(0)
 	w.requireOutputs()
