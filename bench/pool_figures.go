@@ -24,6 +24,7 @@ const (
 	attachLabel   = "   attach"
 	editLabel     = "   setBreakpoints"
 	resumeLabel   = "   continue"
+	outageLabel   = "23 complete stop to the next, around misses"
 	// These divide a stop on the coordinator's clock, and on that of the node that reported last.
 	broadcastLabel    = "   open to stop broadcast"
 	medianReportLabel = "   open to median report"
@@ -191,7 +192,7 @@ func (f *poolFigures) printStops() error {
 		f.incompleteCount, f.missingCount, f.formatStopQuantile(0.5), f.formatStopQuantile(0.99), f.formatStopQuantile(1), f.unrequestedCount)
 	for _, label := range []string{
 		stopLabel, pauseLabel, continueLabel, hitLabel, broadcastLabel, medianReportLabel, lastReportLabel, publicationLabel, parkLabel, freezeLabel, reportLabel,
-		listedLabel, listingLabel, attachLabel, editLabel, resumeLabel,
+		listedLabel, listingLabel, attachLabel, editLabel, resumeLabel, outageLabel,
 	} {
 		f.samples[label].printRow(label)
 	}

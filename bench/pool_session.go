@@ -33,6 +33,7 @@ type poolSession struct {
 	client                *dapclient.Client
 	lastEpoch             ids.Epoch
 	cycleCount, stopCount int
+	outages               outageMeter
 }
 
 // runSessions attaches again after each failure, until the duration of the run has passed or ctx ends.
@@ -42,6 +43,7 @@ func (s *poolSession) runSessions(ctx context.Context) {
 		err := s.runSession(ctx)
 		if err != nil && ctx.Err() == nil {
 			s.figures.recordSessionError(err)
+			s.outages.recordMiss()
 		}
 		// An adapter that has no answer from the pool is slow to exit, so the error is recorded first.
 		if s.client != nil {
@@ -184,6 +186,12 @@ func (s *poolSession) measureStop(ctx context.Context, label string, request fun
 		start = time.Unix(0, stopped.Timing.FirstHitUnixNs)
 	}
 	s.figures.recordStop(label, stopped, stopped.Time.Sub(start))
+	if !stopped.Complete {
+		s.outages.recordMiss()
+	} else if duration, hasEndedOutage := s.outages.recordCompleteStop(stopped.Time); hasEndedOutage {
+		s.figures.recordSample(outageLabel, duration)
+		fmt.Printf("%3.0f s: %s: a complete stop after %.1f s without one, at %s\n", time.Since(s.startTime).Seconds(), s.build, duration.Seconds(), stopped.Time.UTC().Format("15:04:05.000"))
+	}
 	err = s.runOperation(ctx, listingLabel, func(ctx context.Context) error { return s.listStop(ctx, stopped) })
 	s.figures.recordSample(listedLabel, rankLatency(time.Since(start), stopped))
 	if err != nil && (strings.Contains(err.Error(), "revision was replaced") || !stopped.Complete && !errors.Is(err, context.DeadlineExceeded)) {
