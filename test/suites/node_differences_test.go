@@ -54,8 +54,8 @@ func TestRetryDoesNotMeetTheProcessesOfATimedOutRun(t *testing.T) {
 	c := newComparison(t)
 	readNumber, _ := startCountingServer(t)
 	harness.SkipWithoutPrograms(t, "perl")
-	// The first run keeps an abstract address, which belongs to the network of its node.
-	script := fmt.Sprintf(`exec perl -MSocket -e 'socket(S, AF_UNIX, SOCK_STREAM, 0); bind(S, pack_sockaddr_un("\0%s")) or die $!; sleep 600 if $ARGV[0] == 1' %s`, rand.Text(), readNumber)
+	// The first run keeps an abstract address, which belongs to the network of its node. An escape for its null byte would absorb a leading digit of the name.
+	script := fmt.Sprintf(`exec perl -MSocket -e 'socket(S, AF_UNIX, SOCK_STREAM, 0); bind(S, pack_sockaddr_un(chr(0) . "%s")) or die $!; sleep 600 if $ARGV[0] == 1' %s`, rand.Text(), readNumber)
 	statuses, log := c.runOnPool(c.createCMakeProject("", "", scriptTest{name: "server", script: script, properties: "TIMEOUT 5"}), "--label", "os=linux", "--retries", "1")
 	require.Equal(t, "passed", statuses["server"], log)
 }
