@@ -35,7 +35,7 @@ func (t *threadRun) runJob(request *pb.CommandRequest, forceReason string) (resu
 	span := t.host.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND_WAIT, t.image.Info.Id, "wait for inputs and CPU slots")
 	job := &executor.Job{Request: request, Producer: t.getProducer(), HasMoved: t.image.Info.Shard != uint32(t.host.id), ForceReason: forceReason}
 	t.bypassCacheForBreakpoints(job)
-	job.FollowsShownCrash = t.crashes.isShown
+	t.passShownCrashes(job)
 	job.HandleStart = func() {
 		b.runLocked(func() {
 			t.recordCommandStart()

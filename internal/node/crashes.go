@@ -14,7 +14,7 @@ import (
 )
 
 // crashState is what a thread knows about the crashes and timeouts of its commands. It is not logged, because
-// the evidence is lost with the node.
+// the evidence is lost with the node. Only the crashes at which debuggers stop are, in pb.ThreadImage.ShownCrashes.
 type crashState struct {
 	// isShown is set from the stop at a crash until a command has ended without one, or the attempt has. The
 	// debugger then stops neither for the thread's failure, nor for the crash of a command that repeats the last.
@@ -22,6 +22,24 @@ type crashState struct {
 	// first is the first command of any attempt that has left evidence, or nil. firstJob is nil if it ran on the client.
 	first    *pb.ThreadRecording
 	firstJob *executor.Job
+}
+
+// passShownCrashes precedes the start of job.
+func (t *thread) passShownCrashes(job *executor.Job) {
+	if len(t.image.ShownCrashes) == 0 {
+		job.FollowsShownCrash = t.crashes.isShown
+		return
+	}
+	job.ForceReason = "an earlier run has crashed"
+	job.ShownCrashes.AddCrashes(t.image.ShownCrashes...)
+}
+
+// recordShownCrash logs a crash of the thread's job. No report has its hit before the commit.
+func (t *thread) recordShownCrash(crash *pb.NativeCrash) {
+	t.job.IsCrashShown = true
+	t.job.ShownCrashes.AddCrashes(crash)
+	t.host.applyEffects(t.host.shard.RecordCrash(t.id, crash))
+	t.host.holdReport()
 }
 
 // recordJobEnd takes a job whose result may be nil.

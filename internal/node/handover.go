@@ -133,13 +133,26 @@ func (b *build) awaitsCommands(host *shardHost) bool {
 	if readingNs := b.commandClock.ReadNs(); readingNs != h.commandClockNs {
 		h.commandClockNs, h.commandClockTime = readingNs, now
 	}
-	if !h.record.AwaitsCommands || now.Sub(h.commandClockTime) >= frozenCommandTimeout || b.node.departure.hasGivenUpCommands.Load() {
+	if !h.record.AwaitsCommands || b.node.departure.hasGivenUpCommands.Load() {
 		return false
+	}
+	if now.Sub(h.commandClockTime) >= frozenCommandTimeout {
+		return host.hasCrashedCommand()
 	}
 	isSuccessorSmaller := !h.defersCommand(&pb.CommandRequest{Cpus: b.node.record.Slots, MemoryMib: b.node.record.MemoryMib})
 	for _, t := range host.threads {
 		// A thread that has returned for a large command must reach it.
 		if t.job != nil && (t.job.GetCommand() != nil || !h.defersCommand(t.job.Request)) || isSuccessorSmaller && t.isAtLoggedPosition() {
+			return true
+		}
+	}
+	return false
+}
+
+// hasCrashedCommand reports whether a debugger has stopped at a crash in a command that has no result yet. Another run may not repeat it.
+func (h *shardHost) hasCrashedCommand() bool {
+	for _, t := range h.threads {
+		if t.job != nil && t.job.IsCrashShown {
 			return true
 		}
 	}

@@ -32,5 +32,10 @@ func TestHandoverGivesUpACommandOnlyAfterOneLongStop(t *testing.T) {
 		}
 		time.Sleep(time.Millisecond)
 		require.False(t, b.awaitsCommands(host))
+
+		host.threads[ids.MainThread].job.IsCrashShown = true
+		require.True(t, b.awaitsCommands(host))
+		b.node.departure.hasGivenUpCommands.Store(true)
+		require.False(t, b.awaitsCommands(host))
 	})
 }

@@ -11,7 +11,7 @@ import (
 	"allstop/internal/node/gate"
 )
 
-// nativeHits passes the hits of one command to the gate. They are not logged, because a recovered thread runs its command anew.
+// nativeHits passes the hits of one command to the gate. Only crashes are logged, because a recovered thread runs its command anew.
 type nativeHits struct {
 	thread *thread
 	job    *executor.Job
@@ -49,23 +49,33 @@ func (h nativeHits) isCurrent() bool { return h.thread.job == h.job && !h.thread
 // handleHit is a breakpoints.HitHandler.
 func (h nativeHits) handleHit(ctx context.Context, hit *pb.Hit) {
 	b := h.thread.build
-	isCrash := hit.Reason == pb.HitReason_HIT_REASON_FAILURE
-	if isCrash {
+	crash := hit.Native.GetCrash().CloneVT()
+	if crash != nil {
+		if crash.Count = h.job.ShownCrashes.CountCrash(crash.Cause); !b.commands.GetBreakpoints().StopsAtFailures() {
+			return
+		}
 		hit.Text = interpreter.DescribeCrash(hit.Text, b.executor.RecordJob(h.job))
+		crash.Node, crash.Text = b.node.record.Peer.Name, hit.Text
 	} else if !b.commands.GetBreakpoints().FilterHit(ctx, hit, h) {
 		return
 	}
 	// The command of an interrupted thread is about to be killed, and stays at its breakpoint until then.
 	var released <-chan struct{}
+	isSkipped := false
 	b.runLocked(func() {
-		if h.isCurrent() {
-			hit.Thread, released = uint32(h.thread.id), b.heldHits.HoldHit(hit)
-			h.job.IsCrashShown = h.job.IsCrashShown || isCrash
-			b.gate.AddHit(hit, nil)
-			b.gate.AdvanceStop()
+		// A frozen shard cannot log a crash, so no debugger may see it.
+		if isSkipped = crash != nil && h.thread.host.handover.isFrozen(); isSkipped || !h.isCurrent() {
+			return
 		}
+		if hit.Thread, released = uint32(h.thread.id), b.heldHits.HoldHit(hit); crash != nil {
+			h.thread.recordShownCrash(crash)
+		}
+		b.gate.AddHit(hit, nil)
+		b.gate.AdvanceStop()
 	})
-	breakpoints.AwaitRelease(ctx, released)
+	if !isSkipped {
+		breakpoints.AwaitRelease(ctx, released)
+	}
 }
 
 // TryWriteMessage implements breakpoints.PassHandler, as threadRun.WriteLogpoint does for Starlark.

@@ -1046,7 +1046,9 @@ type NativeHit struct {
 	// positions. The last frame has no function, and there is none without debug information.
 	Frames []*NativeFrame `protobuf:"bytes,2,rep,name=frames" json:"frames,omitempty"`
 	// The messages of the logpoints among Hit.breakpoint_ids. They are removed before the hit leaves its machine.
-	Messages      []*NativeMessage `protobuf:"bytes,10,rep,name=messages" json:"messages,omitempty"`
+	Messages []*NativeMessage `protobuf:"bytes,10,rep,name=messages" json:"messages,omitempty"`
+	// Set if the reason is a failure.
+	Crash         *NativeCrash `protobuf:"bytes,11,opt,name=crash" json:"crash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1102,6 +1104,102 @@ func (x *NativeHit) GetMessages() []*NativeMessage {
 	return nil
 }
 
+func (x *NativeHit) GetCrash() *NativeCrash {
+	if x != nil {
+		return x.Crash
+	}
+	return nil
+}
+
+// NativeCrash is a fatal signal or the report of a sanitizer in one process of a command.
+type NativeCrash struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The program's name and the signal, which are the same if another run repeats the crash.
+	Cause string `protobuf:"bytes,1,opt,name=cause" json:"cause,omitempty"`
+	// As CommandResult.exit_code, for that process. 0 if it goes on.
+	ExitCode int32 `protobuf:"varint,2,opt,name=exit_code,json=exitCode" json:"exit_code,omitempty"`
+	IsSignal bool  `protobuf:"varint,3,opt,name=is_signal,json=isSignal" json:"is_signal,omitempty"`
+	// The other fields are set only in an event log. count is the number of crashes with this cause in its run, including this one.
+	Count uint32   `protobuf:"varint,4,opt,name=count" json:"count,omitempty"`
+	Node  ids.Node `protobuf:"bytes,5,opt,name=node" json:"node,omitempty"`
+	// As Hit.text.
+	Text          string `protobuf:"bytes,6,opt,name=text" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NativeCrash) Reset() {
+	*x = NativeCrash{}
+	mi := &file_allstop_v1_epoch_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NativeCrash) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NativeCrash) ProtoMessage() {}
+
+func (x *NativeCrash) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_epoch_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NativeCrash.ProtoReflect.Descriptor instead.
+func (*NativeCrash) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *NativeCrash) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *NativeCrash) GetExitCode() int32 {
+	if x != nil {
+		return x.ExitCode
+	}
+	return 0
+}
+
+func (x *NativeCrash) GetIsSignal() bool {
+	if x != nil {
+		return x.IsSignal
+	}
+	return false
+}
+
+func (x *NativeCrash) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *NativeCrash) GetNode() ids.Node {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *NativeCrash) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
 type NativeMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BreakpointId  uint32                 `protobuf:"varint,1,opt,name=breakpoint_id,json=breakpointId" json:"breakpoint_id,omitempty"`
@@ -1112,7 +1210,7 @@ type NativeMessage struct {
 
 func (x *NativeMessage) Reset() {
 	*x = NativeMessage{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[10]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1222,7 @@ func (x *NativeMessage) String() string {
 func (*NativeMessage) ProtoMessage() {}
 
 func (x *NativeMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[10]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1235,7 @@ func (x *NativeMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeMessage.ProtoReflect.Descriptor instead.
 func (*NativeMessage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NativeMessage) GetBreakpointId() uint32 {
@@ -1172,7 +1270,7 @@ type ThreadInfo struct {
 
 func (x *ThreadInfo) Reset() {
 	*x = ThreadInfo{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[11]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1282,7 @@ func (x *ThreadInfo) String() string {
 func (*ThreadInfo) ProtoMessage() {}
 
 func (x *ThreadInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[11]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1295,7 @@ func (x *ThreadInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadInfo.ProtoReflect.Descriptor instead.
 func (*ThreadInfo) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ThreadInfo) GetId() uint32 {
@@ -1270,7 +1368,7 @@ type ThreadReport struct {
 
 func (x *ThreadReport) Reset() {
 	*x = ThreadReport{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[12]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1380,7 @@ func (x *ThreadReport) String() string {
 func (*ThreadReport) ProtoMessage() {}
 
 func (x *ThreadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[12]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1393,7 @@ func (x *ThreadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadReport.ProtoReflect.Descriptor instead.
 func (*ThreadReport) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ThreadReport) GetInfo() *ThreadInfo {
@@ -1403,7 +1501,7 @@ type EnvelopeHeader struct {
 
 func (x *EnvelopeHeader) Reset() {
 	*x = EnvelopeHeader{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1513,7 @@ func (x *EnvelopeHeader) String() string {
 func (*EnvelopeHeader) ProtoMessage() {}
 
 func (x *EnvelopeHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1526,7 @@ func (x *EnvelopeHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnvelopeHeader.ProtoReflect.Descriptor instead.
 func (*EnvelopeHeader) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EnvelopeHeader) GetToShard() uint32 {
@@ -1497,7 +1595,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1607,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1620,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -1597,7 +1695,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1707,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1720,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Report) GetSequence() uint64 {
@@ -1715,7 +1813,7 @@ type PendingMessage struct {
 
 func (x *PendingMessage) Reset() {
 	*x = PendingMessage{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1825,7 @@ func (x *PendingMessage) String() string {
 func (*PendingMessage) ProtoMessage() {}
 
 func (x *PendingMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1838,7 @@ func (x *PendingMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingMessage.ProtoReflect.Descriptor instead.
 func (*PendingMessage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PendingMessage) GetFrom() uint32 {
@@ -1824,7 +1922,7 @@ type NodeRequest struct {
 
 func (x *NodeRequest) Reset() {
 	*x = NodeRequest{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1934,7 @@ func (x *NodeRequest) String() string {
 func (*NodeRequest) ProtoMessage() {}
 
 func (x *NodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1947,7 @@ func (x *NodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRequest.ProtoReflect.Descriptor instead.
 func (*NodeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeRequest) GetId() uint64 {
@@ -1949,7 +2047,7 @@ type DumpRequest struct {
 
 func (x *DumpRequest) Reset() {
 	*x = DumpRequest{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2059,7 @@ func (x *DumpRequest) String() string {
 func (*DumpRequest) ProtoMessage() {}
 
 func (x *DumpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2072,7 @@ func (x *DumpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DumpRequest.ProtoReflect.Descriptor instead.
 func (*DumpRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{18}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DumpRequest) GetThread() uint32 {
@@ -1995,7 +2093,7 @@ type StoredPart struct {
 
 func (x *StoredPart) Reset() {
 	*x = StoredPart{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2105,7 @@ func (x *StoredPart) String() string {
 func (*StoredPart) ProtoMessage() {}
 
 func (x *StoredPart) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2118,7 @@ func (x *StoredPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPart.ProtoReflect.Descriptor instead.
 func (*StoredPart) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{19}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoredPart) GetContent() []byte {
@@ -2054,7 +2152,7 @@ type MessageFilter struct {
 
 func (x *MessageFilter) Reset() {
 	*x = MessageFilter{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[20]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2164,7 @@ func (x *MessageFilter) String() string {
 func (*MessageFilter) ProtoMessage() {}
 
 func (x *MessageFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[20]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2177,7 @@ func (x *MessageFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageFilter.ProtoReflect.Descriptor instead.
 func (*MessageFilter) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{20}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MessageFilter) GetThread() uint32 {
@@ -2127,7 +2225,7 @@ type NodeResponse struct {
 
 func (x *NodeResponse) Reset() {
 	*x = NodeResponse{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[21]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2237,7 @@ func (x *NodeResponse) String() string {
 func (*NodeResponse) ProtoMessage() {}
 
 func (x *NodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[21]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2250,7 @@ func (x *NodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeResponse.ProtoReflect.Descriptor instead.
 func (*NodeResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{21}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeResponse) GetId() uint64 {
@@ -2221,7 +2319,7 @@ type HitCountRequest struct {
 
 func (x *HitCountRequest) Reset() {
 	*x = HitCountRequest{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[22]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2331,7 @@ func (x *HitCountRequest) String() string {
 func (*HitCountRequest) ProtoMessage() {}
 
 func (x *HitCountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[22]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2344,7 @@ func (x *HitCountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HitCountRequest.ProtoReflect.Descriptor instead.
 func (*HitCountRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{22}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HitCountRequest) GetId() uint64 {
@@ -2301,7 +2399,7 @@ type HitCountResponse struct {
 
 func (x *HitCountResponse) Reset() {
 	*x = HitCountResponse{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[23]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2411,7 @@ func (x *HitCountResponse) String() string {
 func (*HitCountResponse) ProtoMessage() {}
 
 func (x *HitCountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[23]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2424,7 @@ func (x *HitCountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HitCountResponse.ProtoReflect.Descriptor instead.
 func (*HitCountResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{23}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HitCountResponse) GetId() uint64 {
@@ -2424,12 +2522,20 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"timeUnixNs\x12\x19\n" +
 	"\bfirst_id\x18\b \x01(\x04R\afirstId\x12-\n" +
 	"\x06native\x18\x1e \x01(\v2\x15.allstop.v1.NativeHitR\x06native\x12!\n" +
-	"\fis_withdrawn\x18Z \x01(\bR\visWithdrawn\"\x85\x01\n" +
+	"\fis_withdrawn\x18Z \x01(\bR\visWithdrawn\"\xb4\x01\n" +
 	"\tNativeHit\x12\x10\n" +
 	"\x03tid\x18\x01 \x01(\rR\x03tid\x12/\n" +
 	"\x06frames\x18\x02 \x03(\v2\x17.allstop.v1.NativeFrameR\x06frames\x125\n" +
 	"\bmessages\x18\n" +
-	" \x03(\v2\x19.allstop.v1.NativeMessageR\bmessages\"H\n" +
+	" \x03(\v2\x19.allstop.v1.NativeMessageR\bmessages\x12-\n" +
+	"\x05crash\x18\v \x01(\v2\x17.allstop.v1.NativeCrashR\x05crash\"\x9b\x01\n" +
+	"\vNativeCrash\x12\x14\n" +
+	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x1b\n" +
+	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x1b\n" +
+	"\tis_signal\x18\x03 \x01(\bR\bisSignal\x12\x14\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\x12\x12\n" +
+	"\x04node\x18\x05 \x01(\tR\x04node\x12\x12\n" +
+	"\x04text\x18\x06 \x01(\tR\x04text\"H\n" +
 	"\rNativeMessage\x12#\n" +
 	"\rbreakpoint_id\x18\x01 \x01(\rR\fbreakpointId\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\"\xa4\x01\n" +
@@ -2585,7 +2691,7 @@ func file_allstop_v1_epoch_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_epoch_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_allstop_v1_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_allstop_v1_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_allstop_v1_epoch_proto_goTypes = []any{
 	(Mode)(0),                // 0: allstop.v1.Mode
 	(HitReason)(0),           // 1: allstop.v1.HitReason
@@ -2601,71 +2707,73 @@ var file_allstop_v1_epoch_proto_goTypes = []any{
 	(*StepBlocked)(nil),      // 11: allstop.v1.StepBlocked
 	(*Hit)(nil),              // 12: allstop.v1.Hit
 	(*NativeHit)(nil),        // 13: allstop.v1.NativeHit
-	(*NativeMessage)(nil),    // 14: allstop.v1.NativeMessage
-	(*ThreadInfo)(nil),       // 15: allstop.v1.ThreadInfo
-	(*ThreadReport)(nil),     // 16: allstop.v1.ThreadReport
-	(*EnvelopeHeader)(nil),   // 17: allstop.v1.EnvelopeHeader
-	(*ShardReport)(nil),      // 18: allstop.v1.ShardReport
-	(*Report)(nil),           // 19: allstop.v1.Report
-	(*PendingMessage)(nil),   // 20: allstop.v1.PendingMessage
-	(*NodeRequest)(nil),      // 21: allstop.v1.NodeRequest
-	(*DumpRequest)(nil),      // 22: allstop.v1.DumpRequest
-	(*StoredPart)(nil),       // 23: allstop.v1.StoredPart
-	(*MessageFilter)(nil),    // 24: allstop.v1.MessageFilter
-	(*NodeResponse)(nil),     // 25: allstop.v1.NodeResponse
-	(*HitCountRequest)(nil),  // 26: allstop.v1.HitCountRequest
-	(*HitCountResponse)(nil), // 27: allstop.v1.HitCountResponse
-	nil,                      // 28: allstop.v1.GateStatus.AnsweredPassCountsEntry
-	nil,                      // 29: allstop.v1.GateStatus.SatisfiedPassCountsEntry
-	nil,                      // 30: allstop.v1.ThreadReport.AcceptedSequencesEntry
-	(*BreakpointSet)(nil),    // 31: allstop.v1.BreakpointSet
-	(StepKind)(0),            // 32: allstop.v1.StepKind
-	(*NativeFrame)(nil),      // 33: allstop.v1.NativeFrame
-	(*Value)(nil),            // 34: allstop.v1.Value
-	(*Query)(nil),            // 35: allstop.v1.Query
-	(*ArtifactRef)(nil),      // 36: allstop.v1.ArtifactRef
-	(*QueryResult)(nil),      // 37: allstop.v1.QueryResult
+	(*NativeCrash)(nil),      // 14: allstop.v1.NativeCrash
+	(*NativeMessage)(nil),    // 15: allstop.v1.NativeMessage
+	(*ThreadInfo)(nil),       // 16: allstop.v1.ThreadInfo
+	(*ThreadReport)(nil),     // 17: allstop.v1.ThreadReport
+	(*EnvelopeHeader)(nil),   // 18: allstop.v1.EnvelopeHeader
+	(*ShardReport)(nil),      // 19: allstop.v1.ShardReport
+	(*Report)(nil),           // 20: allstop.v1.Report
+	(*PendingMessage)(nil),   // 21: allstop.v1.PendingMessage
+	(*NodeRequest)(nil),      // 22: allstop.v1.NodeRequest
+	(*DumpRequest)(nil),      // 23: allstop.v1.DumpRequest
+	(*StoredPart)(nil),       // 24: allstop.v1.StoredPart
+	(*MessageFilter)(nil),    // 25: allstop.v1.MessageFilter
+	(*NodeResponse)(nil),     // 26: allstop.v1.NodeResponse
+	(*HitCountRequest)(nil),  // 27: allstop.v1.HitCountRequest
+	(*HitCountResponse)(nil), // 28: allstop.v1.HitCountResponse
+	nil,                      // 29: allstop.v1.GateStatus.AnsweredPassCountsEntry
+	nil,                      // 30: allstop.v1.GateStatus.SatisfiedPassCountsEntry
+	nil,                      // 31: allstop.v1.ThreadReport.AcceptedSequencesEntry
+	(*BreakpointSet)(nil),    // 32: allstop.v1.BreakpointSet
+	(StepKind)(0),            // 33: allstop.v1.StepKind
+	(*NativeFrame)(nil),      // 34: allstop.v1.NativeFrame
+	(*Value)(nil),            // 35: allstop.v1.Value
+	(*Query)(nil),            // 36: allstop.v1.Query
+	(*ArtifactRef)(nil),      // 37: allstop.v1.ArtifactRef
+	(*QueryResult)(nil),      // 38: allstop.v1.QueryResult
 }
 var file_allstop_v1_epoch_proto_depIdxs = []int32{
 	0,  // 0: allstop.v1.Directive.mode:type_name -> allstop.v1.Mode
 	7,  // 1: allstop.v1.Directive.step:type_name -> allstop.v1.Step
-	31, // 2: allstop.v1.Directive.breakpoints:type_name -> allstop.v1.BreakpointSet
+	32, // 2: allstop.v1.Directive.breakpoints:type_name -> allstop.v1.BreakpointSet
 	5,  // 3: allstop.v1.Directive.delivery_round:type_name -> allstop.v1.DeliveryRound
 	6,  // 4: allstop.v1.DeliveryRound.awaited:type_name -> allstop.v1.LinkPosition
-	32, // 5: allstop.v1.Step.kind:type_name -> allstop.v1.StepKind
+	33, // 5: allstop.v1.Step.kind:type_name -> allstop.v1.StepKind
 	8,  // 6: allstop.v1.Step.origin:type_name -> allstop.v1.StepOrigin
 	13, // 7: allstop.v1.Step.native:type_name -> allstop.v1.NativeHit
 	0,  // 8: allstop.v1.GateStatus.mode:type_name -> allstop.v1.Mode
-	28, // 9: allstop.v1.GateStatus.answered_pass_counts:type_name -> allstop.v1.GateStatus.AnsweredPassCountsEntry
-	29, // 10: allstop.v1.GateStatus.satisfied_pass_counts:type_name -> allstop.v1.GateStatus.SatisfiedPassCountsEntry
+	29, // 9: allstop.v1.GateStatus.answered_pass_counts:type_name -> allstop.v1.GateStatus.AnsweredPassCountsEntry
+	30, // 10: allstop.v1.GateStatus.satisfied_pass_counts:type_name -> allstop.v1.GateStatus.SatisfiedPassCountsEntry
 	8,  // 11: allstop.v1.StepBlocked.origin:type_name -> allstop.v1.StepOrigin
 	1,  // 12: allstop.v1.Hit.reason:type_name -> allstop.v1.HitReason
 	13, // 13: allstop.v1.Hit.native:type_name -> allstop.v1.NativeHit
-	33, // 14: allstop.v1.NativeHit.frames:type_name -> allstop.v1.NativeFrame
-	14, // 15: allstop.v1.NativeHit.messages:type_name -> allstop.v1.NativeMessage
-	15, // 16: allstop.v1.ThreadReport.info:type_name -> allstop.v1.ThreadInfo
-	3,  // 17: allstop.v1.ThreadReport.state:type_name -> allstop.v1.ThreadState
-	2,  // 18: allstop.v1.ThreadReport.activity:type_name -> allstop.v1.Activity
-	30, // 19: allstop.v1.ThreadReport.accepted_sequences:type_name -> allstop.v1.ThreadReport.AcceptedSequencesEntry
-	15, // 20: allstop.v1.EnvelopeHeader.spawn:type_name -> allstop.v1.ThreadInfo
-	16, // 21: allstop.v1.ShardReport.threads:type_name -> allstop.v1.ThreadReport
-	17, // 22: allstop.v1.ShardReport.unacknowledged:type_name -> allstop.v1.EnvelopeHeader
-	12, // 23: allstop.v1.Report.hits:type_name -> allstop.v1.Hit
-	18, // 24: allstop.v1.Report.shards:type_name -> allstop.v1.ShardReport
-	34, // 25: allstop.v1.PendingMessage.value:type_name -> allstop.v1.Value
-	35, // 26: allstop.v1.NodeRequest.query:type_name -> allstop.v1.Query
-	24, // 27: allstop.v1.NodeRequest.messages:type_name -> allstop.v1.MessageFilter
-	22, // 28: allstop.v1.NodeRequest.dump:type_name -> allstop.v1.DumpRequest
-	36, // 29: allstop.v1.StoredPart.artifact:type_name -> allstop.v1.ArtifactRef
-	20, // 30: allstop.v1.MessageFilter.after:type_name -> allstop.v1.PendingMessage
-	37, // 31: allstop.v1.NodeResponse.query:type_name -> allstop.v1.QueryResult
-	20, // 32: allstop.v1.NodeResponse.messages:type_name -> allstop.v1.PendingMessage
-	23, // 33: allstop.v1.NodeResponse.dump:type_name -> allstop.v1.StoredPart
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	34, // 14: allstop.v1.NativeHit.frames:type_name -> allstop.v1.NativeFrame
+	15, // 15: allstop.v1.NativeHit.messages:type_name -> allstop.v1.NativeMessage
+	14, // 16: allstop.v1.NativeHit.crash:type_name -> allstop.v1.NativeCrash
+	16, // 17: allstop.v1.ThreadReport.info:type_name -> allstop.v1.ThreadInfo
+	3,  // 18: allstop.v1.ThreadReport.state:type_name -> allstop.v1.ThreadState
+	2,  // 19: allstop.v1.ThreadReport.activity:type_name -> allstop.v1.Activity
+	31, // 20: allstop.v1.ThreadReport.accepted_sequences:type_name -> allstop.v1.ThreadReport.AcceptedSequencesEntry
+	16, // 21: allstop.v1.EnvelopeHeader.spawn:type_name -> allstop.v1.ThreadInfo
+	17, // 22: allstop.v1.ShardReport.threads:type_name -> allstop.v1.ThreadReport
+	18, // 23: allstop.v1.ShardReport.unacknowledged:type_name -> allstop.v1.EnvelopeHeader
+	12, // 24: allstop.v1.Report.hits:type_name -> allstop.v1.Hit
+	19, // 25: allstop.v1.Report.shards:type_name -> allstop.v1.ShardReport
+	35, // 26: allstop.v1.PendingMessage.value:type_name -> allstop.v1.Value
+	36, // 27: allstop.v1.NodeRequest.query:type_name -> allstop.v1.Query
+	25, // 28: allstop.v1.NodeRequest.messages:type_name -> allstop.v1.MessageFilter
+	23, // 29: allstop.v1.NodeRequest.dump:type_name -> allstop.v1.DumpRequest
+	37, // 30: allstop.v1.StoredPart.artifact:type_name -> allstop.v1.ArtifactRef
+	21, // 31: allstop.v1.MessageFilter.after:type_name -> allstop.v1.PendingMessage
+	38, // 32: allstop.v1.NodeResponse.query:type_name -> allstop.v1.QueryResult
+	21, // 33: allstop.v1.NodeResponse.messages:type_name -> allstop.v1.PendingMessage
+	24, // 34: allstop.v1.NodeResponse.dump:type_name -> allstop.v1.StoredPart
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_epoch_proto_init() }
@@ -2675,7 +2783,7 @@ func file_allstop_v1_epoch_proto_init() {
 	}
 	file_allstop_v1_interpreter_proto_init()
 	file_allstop_v1_native_proto_init()
-	file_allstop_v1_epoch_proto_msgTypes[17].OneofWrappers = []any{
+	file_allstop_v1_epoch_proto_msgTypes[18].OneofWrappers = []any{
 		(*NodeRequest_Query)(nil),
 		(*NodeRequest_Messages)(nil),
 		(*NodeRequest_RestartThread)(nil),
@@ -2687,7 +2795,7 @@ func file_allstop_v1_epoch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_epoch_proto_rawDesc), len(file_allstop_v1_epoch_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -52,6 +52,7 @@ func (m *NativeHit) CloneVT() *NativeHit {
 	}
 	r := new(NativeHit)
 	r.Tid = m.Tid
+	r.Crash = m.Crash.CloneVT()
 	if rhs := m.Frames; rhs != nil {
 		tmpContainer := make([]*NativeFrame, len(rhs))
 		for k, v := range rhs {
@@ -74,6 +75,28 @@ func (m *NativeHit) CloneVT() *NativeHit {
 }
 
 func (m *NativeHit) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *NativeCrash) CloneVT() *NativeCrash {
+	if m == nil {
+		return (*NativeCrash)(nil)
+	}
+	r := new(NativeCrash)
+	r.Cause = m.Cause
+	r.ExitCode = m.ExitCode
+	r.IsSignal = m.IsSignal
+	r.Count = m.Count
+	r.Node = m.Node
+	r.Text = m.Text
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *NativeCrash) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -362,11 +385,48 @@ func (this *NativeHit) EqualVT(that *NativeHit) bool {
 			}
 		}
 	}
+	if !this.Crash.EqualVT(that.Crash) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *NativeHit) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*NativeHit)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *NativeCrash) EqualVT(that *NativeCrash) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Cause != that.Cause {
+		return false
+	}
+	if this.ExitCode != that.ExitCode {
+		return false
+	}
+	if this.IsSignal != that.IsSignal {
+		return false
+	}
+	if this.Count != that.Count {
+		return false
+	}
+	if this.Node != that.Node {
+		return false
+	}
+	if this.Text != that.Text {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *NativeCrash) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*NativeCrash)
 	if !ok {
 		return false
 	}

@@ -786,6 +786,8 @@ type ThreadImage struct {
 	UnconsumedHit *Hit `protobuf:"bytes,60,opt,name=unconsumed_hit,json=unconsumedHit" json:"unconsumed_hit,omitempty"`
 	// The passes since the thread's last step that have the highest site count.
 	Passes []*BreakpointPass `protobuf:"bytes,61,rep,name=passes" json:"passes,omitempty"`
+	// The crashes at which debuggers have stopped in the command that follows the last step: for each cause, the one with the highest count.
+	ShownCrashes []*NativeCrash `protobuf:"bytes,63,rep,name=shown_crashes,json=shownCrashes" json:"shown_crashes,omitempty"`
 	// Set from a debugger's restart until the new attempt.
 	IsRestartRequested bool `protobuf:"varint,62,opt,name=is_restart_requested,json=isRestartRequested" json:"is_restart_requested,omitempty"`
 	// Set from a reported hit until the thread has run a command or begins a new attempt. That command bypasses the action cache.
@@ -1015,6 +1017,13 @@ func (x *ThreadImage) GetUnconsumedHit() *Hit {
 func (x *ThreadImage) GetPasses() []*BreakpointPass {
 	if x != nil {
 		return x.Passes
+	}
+	return nil
+}
+
+func (x *ThreadImage) GetShownCrashes() []*NativeCrash {
+	if x != nil {
+		return x.ShownCrashes
 	}
 	return nil
 }
@@ -1599,6 +1608,7 @@ type Record struct {
 	//	*Record_Consume
 	//	*Record_Pass
 	//	*Record_Restart
+	//	*Record_ShownCrash
 	//	*Record_WaitStartNs
 	Kind isRecord_Kind `protobuf_oneof:"kind"`
 	// With trap: the new ThreadImage.unconsumed_hit.
@@ -1830,6 +1840,15 @@ func (x *Record) GetRestart() bool {
 	return false
 }
 
+func (x *Record) GetShownCrash() *NativeCrash {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_ShownCrash); ok {
+			return x.ShownCrash
+		}
+	}
+	return nil
+}
+
 func (x *Record) GetWaitStartNs() int64 {
 	if x != nil {
 		if x, ok := x.Kind.(*Record_WaitStartNs); ok {
@@ -1964,6 +1983,11 @@ type Record_Restart struct {
 	Restart bool `protobuf:"varint,62,opt,name=restart,oneof"`
 }
 
+type Record_ShownCrash struct {
+	// An addition to ThreadImage.shown_crashes.
+	ShownCrash *NativeCrash `protobuf:"bytes,65,opt,name=shown_crash,json=shownCrash,oneof"`
+}
+
 type Record_WaitStartNs struct {
 	// The new ThreadImage.wait_start_ns.
 	WaitStartNs int64 `protobuf:"varint,100,opt,name=wait_start_ns,json=waitStartNs,oneof"`
@@ -2006,6 +2030,8 @@ func (*Record_Consume) isRecord_Kind() {}
 func (*Record_Pass) isRecord_Kind() {}
 
 func (*Record_Restart) isRecord_Kind() {}
+
+func (*Record_ShownCrash) isRecord_Kind() {}
 
 func (*Record_WaitStartNs) isRecord_Kind() {}
 
@@ -2838,7 +2864,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"endClockNs\"8\n" +
 	"\x06Credit\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\rR\breceiver\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xdd\x0f\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\x9b\x10\n" +
 	"\vThreadImage\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12'\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12#\n" +
@@ -2870,7 +2896,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x10open_client_call\x18* \x01(\x0e2\x15.allstop.v1.OperationR\x0eopenClientCall\x129\n" +
 	"\x19is_last_command_on_client\x18\x90\x01 \x01(\bR\x15isLastCommandOnClient\x126\n" +
 	"\x0eunconsumed_hit\x18< \x01(\v2\x0f.allstop.v1.HitR\runconsumedHit\x122\n" +
-	"\x06passes\x18= \x03(\v2\x1a.allstop.v1.BreakpointPassR\x06passes\x120\n" +
+	"\x06passes\x18= \x03(\v2\x1a.allstop.v1.BreakpointPassR\x06passes\x12<\n" +
+	"\rshown_crashes\x18? \x03(\v2\x17.allstop.v1.NativeCrashR\fshownCrashes\x120\n" +
 	"\x14is_restart_requested\x18> \x01(\bR\x12isRestartRequested\x121\n" +
 	"\x15has_hit_since_command\x18F \x01(\bR\x12hasHitSinceCommand\x12]\n" +
 	"\x12accepted_sequences\x18P \x03(\v2..allstop.v1.ThreadImage.AcceptedSequencesEntryR\x11acceptedSequences\x12W\n" +
@@ -2931,7 +2958,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\aoutcome\x18\x03 \x01(\v2\x13.allstop.v1.OutcomeR\aoutcome\x123\n" +
 	"\amessage\x18\x04 \x01(\v2\x19.allstop.v1.ThreadMessageR\amessage\x12\x1b\n" +
 	"\ttext_hash\x18\x05 \x01(\x06R\btextHash\x12\x12\n" +
-	"\x04site\x18\x06 \x01(\x06R\x04site\"\xfd\b\n" +
+	"\x04site\x18\x06 \x01(\x06R\x04site\"\xb9\t\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x12,\n" +
 	"\x04call\x18\x02 \x01(\v2\x16.allstop.v1.CallRecordH\x00R\x04call\x12,\n" +
@@ -2954,7 +2981,9 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"clientCall\x12\x1a\n" +
 	"\aconsume\x18< \x01(\bH\x00R\aconsume\x12,\n" +
 	"\x04pass\x18= \x01(\v2\x16.allstop.v1.PassRecordH\x00R\x04pass\x12\x1a\n" +
-	"\arestart\x18> \x01(\bH\x00R\arestart\x12$\n" +
+	"\arestart\x18> \x01(\bH\x00R\arestart\x12:\n" +
+	"\vshown_crash\x18A \x01(\v2\x17.allstop.v1.NativeCrashH\x00R\n" +
+	"shownCrash\x12$\n" +
 	"\rwait_start_ns\x18d \x01(\x03H\x00R\vwaitStartNs\x12!\n" +
 	"\x03hit\x18? \x01(\v2\x0f.allstop.v1.HitR\x03hit\x12%\n" +
 	"\x0eformat_version\x18\x0f \x01(\rR\rformatVersion\x129\n" +
@@ -3148,13 +3177,14 @@ var file_allstop_v1_shard_proto_goTypes = []any{
 	(*TieredLog)(nil),         // 44: allstop.v1.TieredLog
 	(*ExecutionPoint)(nil),    // 45: allstop.v1.ExecutionPoint
 	(*Hit)(nil),               // 46: allstop.v1.Hit
-	(Activity)(0),             // 47: allstop.v1.Activity
-	(*LogLine)(nil),           // 48: allstop.v1.LogLine
-	(*Request)(nil),           // 49: allstop.v1.Request
-	(*Outcome)(nil),           // 50: allstop.v1.Outcome
-	(*ThreadRecording)(nil),   // 51: allstop.v1.ThreadRecording
-	(*SpanBatch)(nil),         // 52: allstop.v1.SpanBatch
-	(*RecordingArchive)(nil),  // 53: allstop.v1.RecordingArchive
+	(*NativeCrash)(nil),       // 47: allstop.v1.NativeCrash
+	(Activity)(0),             // 48: allstop.v1.Activity
+	(*LogLine)(nil),           // 49: allstop.v1.LogLine
+	(*Request)(nil),           // 50: allstop.v1.Request
+	(*Outcome)(nil),           // 51: allstop.v1.Outcome
+	(*ThreadRecording)(nil),   // 52: allstop.v1.ThreadRecording
+	(*SpanBatch)(nil),         // 53: allstop.v1.SpanBatch
+	(*RecordingArchive)(nil),  // 54: allstop.v1.RecordingArchive
 }
 var file_allstop_v1_shard_proto_depIdxs = []int32{
 	37, // 0: allstop.v1.RegenerateRequest.artifact:type_name -> allstop.v1.ArtifactRef
@@ -3181,72 +3211,74 @@ var file_allstop_v1_shard_proto_depIdxs = []int32{
 	0,  // 21: allstop.v1.ThreadImage.open_client_call:type_name -> allstop.v1.Operation
 	46, // 22: allstop.v1.ThreadImage.unconsumed_hit:type_name -> allstop.v1.Hit
 	11, // 23: allstop.v1.ThreadImage.passes:type_name -> allstop.v1.BreakpointPass
-	30, // 24: allstop.v1.ThreadImage.accepted_sequences:type_name -> allstop.v1.ThreadImage.AcceptedSequencesEntry
-	31, // 25: allstop.v1.ThreadImage.required_credits:type_name -> allstop.v1.ThreadImage.RequiredCreditsEntry
-	47, // 26: allstop.v1.ThreadWait.activity:type_name -> allstop.v1.Activity
-	45, // 27: allstop.v1.PositionRecord.position:type_name -> allstop.v1.ExecutionPoint
-	9,  // 28: allstop.v1.PositionRecord.wait:type_name -> allstop.v1.ThreadWait
-	11, // 29: allstop.v1.PassRecord.pass:type_name -> allstop.v1.BreakpointPass
-	48, // 30: allstop.v1.PassRecord.line:type_name -> allstop.v1.LogLine
-	44, // 31: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
-	0,  // 32: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
-	49, // 33: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
-	50, // 34: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
-	5,  // 35: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
-	18, // 36: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
-	19, // 37: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
-	21, // 38: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
-	22, // 39: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
-	40, // 40: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
-	23, // 41: allstop.v1.Record.attempt:type_name -> allstop.v1.AttemptRecord
-	38, // 42: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
-	8,  // 43: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
-	10, // 44: allstop.v1.Record.trap:type_name -> allstop.v1.PositionRecord
-	10, // 45: allstop.v1.Record.position:type_name -> allstop.v1.PositionRecord
-	20, // 46: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
-	0,  // 47: allstop.v1.Record.client_call:type_name -> allstop.v1.Operation
-	12, // 48: allstop.v1.Record.pass:type_name -> allstop.v1.PassRecord
-	46, // 49: allstop.v1.Record.hit:type_name -> allstop.v1.Hit
-	51, // 50: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
-	52, // 51: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
-	0,  // 52: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
-	49, // 53: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
-	50, // 54: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
-	8,  // 55: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
-	48, // 56: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
-	45, // 57: allstop.v1.CallRecord.position:type_name -> allstop.v1.ExecutionPoint
-	16, // 58: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
-	45, // 59: allstop.v1.RedoRecord.position:type_name -> allstop.v1.ExecutionPoint
-	1,  // 60: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
-	44, // 61: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
-	4,  // 62: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
-	13, // 63: allstop.v1.AttemptRecord.redo:type_name -> allstop.v1.Redo
-	5,  // 64: allstop.v1.AttemptRecord.returned:type_name -> allstop.v1.ThreadMessage
-	32, // 65: allstop.v1.AttemptRecord.printed:type_name -> allstop.v1.AttemptRecord.PrintedEntry
-	8,  // 66: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
-	44, // 67: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
-	40, // 68: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
-	25, // 69: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
-	48, // 70: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
-	52, // 71: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
-	44, // 72: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
-	26, // 73: allstop.v1.ShardImage.lineage_offsets:type_name -> allstop.v1.LineageOffset
-	53, // 74: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
-	33, // 75: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
-	34, // 76: allstop.v1.ShardImage.pass_counts:type_name -> allstop.v1.ShardImage.PassCountsEntry
-	35, // 77: allstop.v1.ShardImage.answered_pass_counts:type_name -> allstop.v1.ShardImage.AnsweredPassCountsEntry
-	36, // 78: allstop.v1.ShardImage.satisfied_pass_counts:type_name -> allstop.v1.ShardImage.SatisfiedPassCountsEntry
-	4,  // 79: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
-	14, // 80: allstop.v1.ThreadImage.PrintedEntry.value:type_name -> allstop.v1.PrintedLines
-	15, // 81: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
-	14, // 82: allstop.v1.AttemptRecord.PrintedEntry.value:type_name -> allstop.v1.PrintedLines
-	2,  // 83: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
-	37, // 84: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
-	84, // [84:85] is the sub-list for method output_type
-	83, // [83:84] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	47, // 24: allstop.v1.ThreadImage.shown_crashes:type_name -> allstop.v1.NativeCrash
+	30, // 25: allstop.v1.ThreadImage.accepted_sequences:type_name -> allstop.v1.ThreadImage.AcceptedSequencesEntry
+	31, // 26: allstop.v1.ThreadImage.required_credits:type_name -> allstop.v1.ThreadImage.RequiredCreditsEntry
+	48, // 27: allstop.v1.ThreadWait.activity:type_name -> allstop.v1.Activity
+	45, // 28: allstop.v1.PositionRecord.position:type_name -> allstop.v1.ExecutionPoint
+	9,  // 29: allstop.v1.PositionRecord.wait:type_name -> allstop.v1.ThreadWait
+	11, // 30: allstop.v1.PassRecord.pass:type_name -> allstop.v1.BreakpointPass
+	49, // 31: allstop.v1.PassRecord.line:type_name -> allstop.v1.LogLine
+	44, // 32: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
+	0,  // 33: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
+	50, // 34: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
+	51, // 35: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
+	5,  // 36: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
+	18, // 37: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
+	19, // 38: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
+	21, // 39: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
+	22, // 40: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
+	40, // 41: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
+	23, // 42: allstop.v1.Record.attempt:type_name -> allstop.v1.AttemptRecord
+	38, // 43: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
+	8,  // 44: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
+	10, // 45: allstop.v1.Record.trap:type_name -> allstop.v1.PositionRecord
+	10, // 46: allstop.v1.Record.position:type_name -> allstop.v1.PositionRecord
+	20, // 47: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
+	0,  // 48: allstop.v1.Record.client_call:type_name -> allstop.v1.Operation
+	12, // 49: allstop.v1.Record.pass:type_name -> allstop.v1.PassRecord
+	47, // 50: allstop.v1.Record.shown_crash:type_name -> allstop.v1.NativeCrash
+	46, // 51: allstop.v1.Record.hit:type_name -> allstop.v1.Hit
+	52, // 52: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
+	53, // 53: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
+	0,  // 54: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
+	50, // 55: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
+	51, // 56: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
+	8,  // 57: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
+	49, // 58: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
+	45, // 59: allstop.v1.CallRecord.position:type_name -> allstop.v1.ExecutionPoint
+	16, // 60: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
+	45, // 61: allstop.v1.RedoRecord.position:type_name -> allstop.v1.ExecutionPoint
+	1,  // 62: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
+	44, // 63: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
+	4,  // 64: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
+	13, // 65: allstop.v1.AttemptRecord.redo:type_name -> allstop.v1.Redo
+	5,  // 66: allstop.v1.AttemptRecord.returned:type_name -> allstop.v1.ThreadMessage
+	32, // 67: allstop.v1.AttemptRecord.printed:type_name -> allstop.v1.AttemptRecord.PrintedEntry
+	8,  // 68: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
+	44, // 69: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
+	40, // 70: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
+	25, // 71: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
+	49, // 72: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
+	53, // 73: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
+	44, // 74: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
+	26, // 75: allstop.v1.ShardImage.lineage_offsets:type_name -> allstop.v1.LineageOffset
+	54, // 76: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
+	33, // 77: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
+	34, // 78: allstop.v1.ShardImage.pass_counts:type_name -> allstop.v1.ShardImage.PassCountsEntry
+	35, // 79: allstop.v1.ShardImage.answered_pass_counts:type_name -> allstop.v1.ShardImage.AnsweredPassCountsEntry
+	36, // 80: allstop.v1.ShardImage.satisfied_pass_counts:type_name -> allstop.v1.ShardImage.SatisfiedPassCountsEntry
+	4,  // 81: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
+	14, // 82: allstop.v1.ThreadImage.PrintedEntry.value:type_name -> allstop.v1.PrintedLines
+	15, // 83: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
+	14, // 84: allstop.v1.AttemptRecord.PrintedEntry.value:type_name -> allstop.v1.PrintedLines
+	2,  // 85: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
+	37, // 86: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
+	86, // [86:87] is the sub-list for method output_type
+	85, // [85:86] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_shard_proto_init() }
@@ -3290,6 +3322,7 @@ func file_allstop_v1_shard_proto_init() {
 		(*Record_Consume)(nil),
 		(*Record_Pass)(nil),
 		(*Record_Restart)(nil),
+		(*Record_ShownCrash)(nil),
 		(*Record_WaitStartNs)(nil),
 	}
 	type x struct{}

@@ -258,6 +258,13 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 		}
 		r.Passes = tmpContainer
 	}
+	if rhs := m.ShownCrashes; rhs != nil {
+		tmpContainer := make([]*NativeCrash, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ShownCrashes = tmpContainer
+	}
 	if rhs := m.AcceptedSequences; rhs != nil {
 		tmpContainer := make(map[uint32]uint64, len(rhs))
 		for k, v := range rhs {
@@ -847,6 +854,23 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 	}
 	if this.IsRestartRequested != that.IsRestartRequested {
 		return false
+	}
+	if len(this.ShownCrashes) != len(that.ShownCrashes) {
+		return false
+	}
+	for i, vx := range this.ShownCrashes {
+		vy := that.ShownCrashes[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &NativeCrash{}
+			}
+			if q == nil {
+				q = &NativeCrash{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	if this.HasHitSinceCommand != that.HasHitSinceCommand {
 		return false

@@ -19,6 +19,8 @@ type Config struct {
 	// for such a report of thread tid, or nil. Both are nil if the command never stops at one.
 	NeedsReports func() bool
 	NewReportHit func(tid int, isRace bool) *pb.Hit
+	// ReportsAllCrashes asks for those hits even if no debugger stops at failures.
+	ReportsAllCrashes bool
 	// WatchOptions are the ptrace options that the tracer's watch needs, or 0 if it has none.
 	WatchOptions int
 	// UndoInterruption is as intercept.Server.UndoInterruption.
@@ -28,3 +30,6 @@ type Config struct {
 	// OpenMissingFile returns a file with debug information that is not in that directory, or nil.
 	OpenMissingFile func(ctx context.Context, path string) *os.File
 }
+
+// WatchesCrashes reports whether HandleHit gets the crashes and reports of the command.
+func (c Config) WatchesCrashes() bool { return c.ReportsAllCrashes || c.Table.StopsAtFailures() }

@@ -38,6 +38,8 @@ type Follower struct {
 	// stepping is nil unless a debugger steps a thread. stepVersion then has no breakpoints, and keeps the command followed if the table has none.
 	stepping    *activeStep
 	stepVersion *version
+	// ownReportVersion replaces Table.reportVersion. It is nil without Config.ReportsAllCrashes.
+	ownReportVersion *version
 
 	// unsettledHitCount is the number of calls of the HitHandler that have neither returned nor begun to wait.
 	unsettledHitCount atomic.Int64
@@ -85,6 +87,11 @@ type thread struct {
 func NewFollower(config Config) *Follower {
 	f := &Follower{config: config, threads: map[int]*thread{}, processes: map[int]*process{}, modules: newModuleCache()}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
+	if config.ReportsAllCrashes {
+		f.ownReportVersion = &version{}
+		f.ownReportVersion.startLocator(config.NewLocator)
+		context.AfterFunc(f.ctx, f.ownReportVersion.closeLocator)
+	}
 	return f
 }
 

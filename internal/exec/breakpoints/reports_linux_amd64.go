@@ -1,6 +1,10 @@
 package breakpoints
 
-import "allstop/internal/base/pb"
+import (
+	"cmp"
+
+	"allstop/internal/base/pb"
+)
 
 // ThreadSanitizer and UndefinedBehaviorSanitizer call these functions for a report after which the process goes on.
 const (
@@ -13,12 +17,12 @@ func (f *Follower) getReportVersion() *version {
 	if f.config.NeedsReports == nil || !f.config.NeedsReports() {
 		return nil
 	}
-	return f.config.Table.reportVersion.Load()
+	return cmp.Or(f.ownReportVersion, f.config.Table.reportVersion.Load())
 }
 
 // findReport returns nil unless t, which has entered hook, must stop for a report.
 func (f *Follower) findReport(t *thread, hook string) *pb.Hit {
-	if hook != hookRaceReport && hook != hookUndefinedBehaviorReport || f.config.NewReportHit == nil || !f.config.Table.StopsAtFailures() {
+	if hook != hookRaceReport && hook != hookUndefinedBehaviorReport || f.config.NewReportHit == nil || !f.config.WatchesCrashes() {
 		return nil
 	}
 	return f.config.NewReportHit(t.tid, hook == hookRaceReport)

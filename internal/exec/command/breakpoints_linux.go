@@ -24,7 +24,7 @@ type treeBreakpoints struct {
 func newTreeBreakpoints(process Process) treeBreakpoints {
 	overlay, observer := process.Overlay, process.Observer
 	return treeBreakpoints{config: breakpoints.Config{
-		Table: process.breakpoints, HandleHit: process.HandleHit, NewLocator: process.newLocator,
+		Table: process.breakpoints, HandleHit: process.HandleHit, NewLocator: process.newLocator, ReportsAllCrashes: process.ReportsAllCrashes,
 		OpenRoot: func(tid int) (root *os.File) {
 			// In an overlay, the kernel would cache the result of a lookup that no Observer has prepared. After an error, root is nil.
 			if overlay == nil {

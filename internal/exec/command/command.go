@@ -57,6 +57,8 @@ type Process struct {
 	RecordsCrashes bool
 	// ExpectsCrash keeps the crashes of the command from HandleHit.
 	ExpectsCrash bool
+	// ReportsAllCrashes passes the other crashes to HandleHit even if no debugger stops at failures.
+	ReportsAllCrashes bool
 	// HandlePrepared, unless nil, is called once the sandbox is ready and only the execution of the program remains.
 	HandlePrepared func()
 	// HandleHit, unless nil, makes the command stop at the native breakpoints of its group, and at its crashes.

@@ -24,9 +24,9 @@ func (t *supervisedTree) abandonCrashes() {
 
 // newReportCheck returns a function for a thread that has just executed a program. Unless its result is nil, that must run while the stops are held.
 func (t *supervisedTree) newReportCheck() func(tid int) func() {
-	request, table := t.reports, t.breakpoints.config.Table
+	request, config := t.reports, t.breakpoints.config
 	return func(tid int) func() {
-		if request == nil || wakeup.IsClosed(request.settled) || !table.StopsAtFailures() {
+		if request == nil || wakeup.IsClosed(request.settled) || !config.WatchesCrashes() {
 			return nil
 		}
 		return func() {
@@ -55,14 +55,14 @@ func runWhileHeld(tracer *tracing.Tracer, tasks ...func()) (isHeld bool) {
 
 // newCrashConfig returns the fields that derive from process.
 func (t *supervisedTree) newCrashConfig(process Process) inspector.CrashConfig {
-	directory, table, handleHit := t.directory, process.breakpoints, process.HandleHit
+	directory, watchesCrashes, handleHit := t.directory, newTreeBreakpoints(process).config.WatchesCrashes, process.HandleHit
 	config := inspector.CrashConfig{GetDirectory: func() (string, error) { return string(directory), nil }}
 	if directory == "" {
 		config.GetDirectory = process.createDirectory
 	}
 	if handleHit != nil && !process.ExpectsCrash {
 		config.HandleHit = func(ctx context.Context, hit *pb.Hit) {
-			if table.StopsAtFailures() {
+			if watchesCrashes() {
 				handleHit(ctx, hit)
 			}
 		}

@@ -38,6 +38,8 @@ type Job struct {
 
 	// FollowsShownCrash keeps debuggers from stopping at a crash. The host sets IsCrashShown once one has.
 	FollowsShownCrash, IsCrashShown bool
+	// ShownCrashes gets from the host the crashes of this command at which debuggers have stopped, on any node.
+	ShownCrashes ShownCrashes
 
 	// rank orders the jobs that wait for CPU slots. It is 0 for a regeneration, which other jobs wait for.
 	rank uint64
@@ -59,6 +61,8 @@ type Job struct {
 	startTime time.Time
 	// hasOutgrownVolume is set once a run has written more than fits into memory.
 	hasOutgrownVolume bool
+	// lostCrash is nil unless the crash of an earlier run has replaced the result of the last one.
+	lostCrash *pb.NativeCrash
 	// subject is nil unless debuggers can examine the command.
 	subject *commanddebug.Subject
 
@@ -291,6 +295,7 @@ func (e *Executor) runProcess(ctx context.Context, job *Job, process *command.Co
 	}
 	// After a stall of the agent, the timeout of a command that has ended by itself may expire before its exit is read.
 	result.TimedOut = hasCleanedUp || hasExpired && exit.IsKilledOnRequest && result.ExitCode == command.KilledExitCode && !result.OutOfMemory
+	job.lostCrash = job.ShownCrashes.replaceResult(result)
 	// The copy leaves out the outputs, which are added to result without the job's lock.
 	job.setProgress(process, &pb.CommandResult{Stdout: result.Stdout, Stderr: result.Stderr})
 	job.HandleExit(result)

@@ -126,6 +126,9 @@ func (r *userRun) startSession(ctx context.Context, process *command.Command, de
 func (e *Executor) storeUserChanges(ctx context.Context, job *Job, process *command.Command, result *pb.CommandResult) (err error) {
 	run := job.userRun
 	result.DurationMs, run.isSignaled = uint32(time.Since(job.startTime).Milliseconds()), process.GetExit().Signal != 0
+	if job.lostCrash != nil {
+		run.isSignaled = job.lostCrash.IsSignal
+	}
 	run.hasLeftProcesses = process.GetExit().HasLeftProcesses
 	switch {
 	case process.GetExit().IsOutputTruncated:

@@ -66,6 +66,8 @@ func (j *Job) recordLostInput(err error) bool {
 // startSession adds the observers of job to description. It returns nil for a job that has no tree and is not cached.
 func (e *Executor) startSession(ctx context.Context, job *Job, process *command.Command, description *command.Process) (*fileview.Session, error) {
 	description.HandleHit, description.ExpectsCrash = e.Host.NewHitHandler(job), job.FollowsShownCrash || job.ExpectsCrash()
+	description.ReportsAllCrashes = !job.ShownCrashes.IsEmpty()
+	job.ShownCrashes.beginRun()
 	if job.userRun != nil {
 		return job.userRun.startSession(ctx, process, description)
 	}

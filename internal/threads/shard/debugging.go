@@ -25,6 +25,23 @@ func (s *Shard) RecordPass(thread ids.Thread, pass *pb.BreakpointPass, line *pb.
 	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Pass{Pass: &pb.PassRecord{Pass: pass, Line: line}}})
 }
 
+// RecordCrash notes that debuggers stop at a crash in the thread's command. crash belongs to the shard afterwards.
+func (s *Shard) RecordCrash(thread ids.Thread, crash *pb.NativeCrash) Effects {
+	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_ShownCrash{ShownCrash: crash}})
+}
+
+// MergeCrash adds crash to a list such as pb.ThreadImage.ShownCrashes, which it may modify.
+func MergeCrash(crashes []*pb.NativeCrash, crash *pb.NativeCrash) []*pb.NativeCrash {
+	index := slices.IndexFunc(crashes, func(other *pb.NativeCrash) bool { return other.Cause == crash.Cause })
+	if index < 0 {
+		return append(crashes, crash)
+	}
+	if crash.Count > crashes[index].Count {
+		crashes[index] = crash
+	}
+	return crashes
+}
+
 // GetPassCount returns the highest ordinal of the shard's passes of a breakpoint.
 func (s *Shard) GetPassCount(breakpointID uint32) uint64 { return s.state.passCounts[breakpointID] }
 
@@ -70,7 +87,7 @@ func applyPosition(thread *pb.ThreadImage, record *pb.PositionRecord) {
 
 // resetPosition follows a change of the history. position is that of its last step, or nil.
 func resetPosition(thread *pb.ThreadImage, position *pb.ExecutionPoint) {
-	thread.Position, thread.Wait, thread.UnconsumedHit, thread.Passes = position, nil, nil, nil
+	thread.Position, thread.Wait, thread.UnconsumedHit, thread.Passes, thread.ShownCrashes = position, nil, nil, nil, nil
 }
 
 // IsBlockedAtPosition reports whether only another thread can end the logged wait of thread.

@@ -142,6 +142,8 @@ func (s *state) applyRecord(record *pb.Record) {
 		thread.UnconsumedHit = nil
 	case *pb.Record_Pass:
 		s.applyPass(thread, kind.Pass)
+	case *pb.Record_ShownCrash:
+		thread.ShownCrashes = MergeCrash(thread.ShownCrashes, kind.ShownCrash)
 	case *pb.Record_Restart:
 		thread.IsRestartRequested = true
 	case *pb.Record_ClientCall:

@@ -1,7 +1,6 @@
 package inspector
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -220,9 +219,13 @@ func (c *crash) describeEnd() string {
 func (c *crash) newHit(event string) *pb.Hit {
 	status := kernel.ReadThreadStatus(c.tid)
 	name, _ := kernel.ReadFile(fmt.Sprintf("/proc/%d/comm", c.pid)) // The process may have been killed.
-	text := fmt.Sprintf("process %d (%s) %s", kernel.ParseInnerID(status, "NStgid:"), bytes.TrimSuffix(name, []byte("\n")), event)
+	program := strings.ToValidUTF8(strings.TrimSuffix(string(name), "\n"), "\uFFFD")
 	return &pb.Hit{
-		Reason: pb.HitReason_HIT_REASON_FAILURE, Text: strings.ToValidUTF8(text, "\uFFFD"), Native: &pb.NativeHit{Tid: uint32(kernel.ParseInnerID(status, "NSpid:"))},
+		Reason: pb.HitReason_HIT_REASON_FAILURE, Text: fmt.Sprintf("process %d (%s) %s", kernel.ParseInnerID(status, "NStgid:"), program, event),
+		Native: &pb.NativeHit{
+			Tid:   uint32(kernel.ParseInnerID(status, "NSpid:")),
+			Crash: &pb.NativeCrash{Cause: fmt.Sprint(program, " ", int(c.signal)), ExitCode: int32(c.exitCode), IsSignal: c.signal != 0},
+		},
 	}
 }
 
