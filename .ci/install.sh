@@ -27,6 +27,20 @@ install_debian_packages() {
   DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "$@"
 }
 
+# Puts the program of each Debian package on the PATH as unpacked-NAME. Installing them would start daemons, and make Meson use sccache.
+unpack_debian_programs() {
+  local name directory
+  mkdir -p "$TOOLS_DIRECTORY/bin"
+  for name in "$@"; do
+    directory=$TOOLS_DIRECTORY/debian/$name
+    [[ -x $TOOLS_DIRECTORY/bin/unpacked-$name ]] && continue
+    mkdir -p "$directory"
+    apt-get update -qq
+    (cd "$directory" && apt-get download -qq "$name" && dpkg --extract "$name"_*.deb .)
+    ln -sf "$directory/usr/bin/$name" "$TOOLS_DIRECTORY/bin/unpacked-$name"
+  done
+}
+
 # Puts only the named program on the PATH, optionally under another name, so that the environment's node and compilers do not shadow the machine's.
 install_conda_program() {
   local program=$1 package=$2 installed_name=${3:-$1}

@@ -4,24 +4,89 @@ package ninjaparity_test
 
 import (
 	"fmt"
+	"os"
+	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
-func TestCompilationThatSetsItsCacheDirectoryRunsAfterItsIncbinFileChanges(t *testing.T) {
+// addIncbinEdge compiles data.c, whose depfile lacks the file data, with the words of compiler.
+func (p *project) addIncbinEdge(compiler string) {
+	p.writeFile("data", "old content")
+	p.writeFile("data.c", `__asm__(".incbin \"../data\"");`)
+	p.addStatements(formatEdge("data.o: ../data.c", compiler+" -MD -MF data.d -c ../data.c -o data.o", "depfile = data.d", "deps = gcc"))
+}
+
+func (p *project) requireIncbinContent(expected string) {
+	p.t.Helper()
+	require.Equal(p.t, expected+"\n", p.runShell("grep -ao '... content' out/data.o"))
+}
+
+// installLauncher puts a compiler cache or distributor that .ci/run has unpacked on the PATH of the project.
+func (p *project) installLauncher(name string) {
+	require.NoError(p.t, os.MkdirAll(p.getPath("tools/bin"), 0o755))
+	require.NoError(p.t, os.Symlink(findProgram(p.t, "unpacked-"+name), p.getPath("tools/bin/"+name)))
+	p.prependToPath("tools/bin")
+}
+
+func TestCompilationBehindALauncherRunsOnlyAfterAChangeOfItsOwnFiles(t *testing.T) {
 	harness.SkipWithoutPrograms(t, "ccache")
-	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {
-		p.writeFile("data", "old content")
-		p.writeFile("data.c", `__asm__(".incbin \"../data\"");`)
-		p.addStatements(formatEdge("data.o: ../data.c", "CCACHE_DIR=cache ccache gcc -MD -MF data.d -c ../data.c -o data.o", "depfile = data.d", "deps = gcc"))
+	// Each launcher keeps its entries, locks and logs in storage.
+	runCases(t, []mode{withoutPool}, map[string]string{
+		"assignment":   "CCACHE_DIR=../storage/cache ccache gcc",
+		"env":          `env CCACHE_DIR="$PWD/../storage/cache" ccache gcc`,
+		"home":         "HOME=$STORAGE XDG_CACHE_HOME=$HOME/cache ccache gcc",
+		"keptCcache":   "CCACHE_DIR=../storage/cache CCACHE_BASEDIR=/ ccache gcc",
+		"distcc":       "distcc gcc",
+		"distccPrefix": "CCACHE_DIR=../storage/cache CCACHE_PREFIX=distcc ccache gcc",
+		"icecc":        "icecc gcc",
+	}, func(t *testing.T, p *project, compiler string) {
+		for _, name := range []string{"distcc", "icecc"} {
+			if strings.Contains(compiler, name) {
+				p.installLauncher(name)
+			}
+		}
+		storage := p.getPath("storage")
+		p.environment = append(p.environment, "STORAGE="+storage, "DISTCC_DIR="+storage, "DISTCC_HOSTS=localhost", "DISTCC_LOG="+storage+"/log",
+			"ICECC=disable", "ICECC_DEBUG=debug", "ICECC_LOGFILE="+storage+"/log")
+		p.addIncbinEdge(compiler)
+		p.writeFile("other.c", "int other;\n")
+		p.addStatements(formatEdge("other.o: ../other.c", compiler+" -c ../other.c -o other.o"))
+		p.runShell("mkdir storage")
 		p.requireBuild()
+		p.runShell("rm -r storage/*; echo edited > storage/log")
+		p.requireNoWork()
 		p.writeFile("data", "new content")
+		require.NotContains(t, p.requireBuild("-v"), "other.c")
+		p.requireIncbinContent("new content")
+		p.requireNoWork()
+	})
+}
+
+// The server of sccache reads the file, and gives the old result even if the edge runs again.
+func TestCompilationInTheServerOfSccacheFollowsItsDepfile(t *testing.T) {
+	harness.SkipWithoutPrograms(t, "unshare", "ip")
+	if output, err := exec.Command("unshare", "--map-root-user", "--net", "true").CombinedOutput(); err != nil {
+		t.Skipf("a private port for the server needs a network namespace: %s", output)
+	}
+	runInModes(t, []mode{underNinja, withoutPool}, func(t *testing.T, p *project) {
+		p.installLauncher("sccache")
+		p.writeFile("sccache.toml", "server_startup_timeout_ms = 600000\n")
+		p.environment = append(p.environment, "SCCACHE_DIR="+p.getPath("storage"), "SCCACHE_CONF="+p.getPath("sccache.toml"))
+		p.wrapper = []string{"unshare", "--map-root-user", "--net", "sh", "-ec", `ip link set lo up; sccache --start-server; trap 'sccache --stop-server' EXIT; "$@"`, "sh"}
+		p.writeFile("header.h", "")
+		p.addIncbinEdge("sccache gcc -include ../header.h")
+		require.Regexp(t, `Cache misses +1\n`, p.requireBuild())
+		p.writeFile("data", "new content")
+		require.Contains(t, p.requireBuild(), "no work to do")
+		p.requireIncbinContent("old content")
+		p.writeFile("header.h", "extern int added;\n")
 		p.requireBuild()
-		knownbug.ExpectFailure(t, "rebuilds-5", "new content\n", p.runShell("grep -ao '... content' out/data.o"))
+		p.requireIncbinContent("new content")
 	})
 }
 

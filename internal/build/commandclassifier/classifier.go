@@ -169,8 +169,10 @@ type analysis struct {
 	searchesDirectory bool
 	// edits are in ascending order.
 	edits []edit
-	// compilerCaches are those that the command has named.
-	compilerCaches []*executable
+	// caches and assignments are set only with ignoresPlacement.
+	caches *Caches
+	// assignments has the variables, as KEY=VALUE, that the command adds to the environment of the present program.
+	assignments []string
 }
 
 // edit replaces the bytes from start to end of a command with text.

@@ -26,8 +26,6 @@ var (
 	cacheSetting = regexp.MustCompile(`^\((.*?)\) (\w+) = ?(.*)`)
 	// fileStorageURL matches an entry of remote_storage. Its group is the path.
 	fileStorageURL = regexp.MustCompile(`\bfile:(?://[^/]*)?(/[^\s|]*)`)
-	// storageAssignment matches a variable with which a command itself moves the files of ccache.
-	storageAssignment = regexp.MustCompile(`\b(HOME|XDG_\w+|CCACHE_(DIR|TEMPDIR|DEBUGDIR|CONFIGPATH2?|LOGFILE|STATSLOG|\w+_STORAGE))=`)
 )
 
 // checkCompilerCache refuses to skip cache unless the compiler alone gives the same result.
@@ -53,20 +51,22 @@ type cacheSettings struct {
 	storagePaths []string
 }
 
+// getCacheSettings asks ccache with the directory and the variables of the simple command that is being analysed.
 func (a *analysis) getCacheSettings(ccache *executable) cacheSettings {
-	// ccache may read a configuration in any parent of its directory, which the command may have yet to create.
-	directory := a.workingDirectory
-	for _, err := os.Stat(directory); err != nil && directory != "/"; _, err = os.Stat(directory) {
-		directory = path.Dir(directory)
-	}
-	readSettings, _ := a.cacheSettings.LoadOrStore([2]string{ccache.targetPath, directory},
-		sync.OnceValue(func() cacheSettings { return a.readCacheSettings(ccache.targetPath, directory) }))
+	readSettings, _ := a.cacheSettings.LoadOrStore([3]string{ccache.targetPath, a.workingDirectory, strings.Join(a.assignments, "\x00")},
+		sync.OnceValue(func() cacheSettings {
+			return readCacheSettings(ccache.targetPath, a.workingDirectory, slices.Concat(a.localEnvironment, a.assignments))
+		}))
 	return readSettings.(func() cacheSettings)()
 }
 
-func (c *Classifier) readCacheSettings(ccachePath, directory string) (settings cacheSettings) {
+func readCacheSettings(ccachePath, directory string, environment []string) (settings cacheSettings) {
 	query := exec.Command(ccachePath, "--show-config")
-	query.Dir, query.Env = directory, c.localEnvironment
+	query.Dir, query.Env = directory, environment
+	// ccache may read a configuration in any parent of its directory, which the command may have yet to create.
+	for _, err := os.Stat(query.Dir); err != nil && query.Dir != "/"; _, err = os.Stat(query.Dir) {
+		query.Dir = path.Dir(query.Dir)
+	}
 	output, err := query.Output()
 	if err != nil {
 		return cacheSettings{problem: "ccache does not list its settings: " + err.Error()}
@@ -109,18 +109,31 @@ func listStorageNames(setting, value string) (names []string) {
 	return names
 }
 
-// FindCacheStorage takes a command with RoleCachedCompilation, and returns the paths in which its caches keep their own files. It returns nil
-// if those are unknown, or if a cache is not ccache: the others compile in a server, which would inherit an observer's filter.
-func (c *Classifier) FindCacheStorage(command string) (paths []string) {
+// Caches describes the compiler caches and distributors that a local command starts.
+type Caches struct {
+	// HasServer is set for sccache. It compiles in a server, which outlives the command and would inherit an observer's filter.
+	HasServer bool
+	// StoragePaths are the absolute paths of the files and directories that ccache keeps for itself.
+	StoragePaths []string
+}
+
+// FindCaches takes a command whose role is not RoleScript. It returns nil if that has no compiler cache or distributor.
+func (c *Classifier) FindCaches(command string) *Caches {
 	a := analysis{Classifier: c, request: Request{Command: command}, workingDirectory: c.directory, ignoresPlacement: true}
-	if a.checkScript(command, true) != nil || storageAssignment.MatchString(command) {
-		return nil
+	_ = a.checkScript(command, true) // Only a script has an error.
+	return a.caches
+}
+
+func (a *analysis) addCache(cache *executable, name string) {
+	a.caches = cmp.Or(a.caches, &Caches{})
+	a.caches.HasServer = a.caches.HasServer || name == "sccache"
+	if name == "ccache" {
+		a.caches.StoragePaths = append(a.caches.StoragePaths, a.getCacheSettings(cache).storagePaths...)
 	}
-	for _, cache := range a.compilerCaches {
-		if cache.targetName != "ccache" || a.getCacheSettings(cache).storagePaths == nil {
-			return nil
-		}
-		paths = append(paths, a.getCacheSettings(cache).storagePaths...)
-	}
-	return paths
+}
+
+// HasUnknownFiles reports whether programName is a compiler cache or distributor whose own files StoragePaths does not list.
+// ccache may start one that the command does not name.
+func (c *Caches) HasUnknownFiles(programName string) bool {
+	return slices.Contains(compilerCaches, programName) && (programName != "ccache" || c.StoragePaths == nil)
 }

@@ -123,11 +123,11 @@ func (a *analysis) checkProgram(words []word) error {
 
 // skipCompilerCache applies removal to the command if checkCompilerCache allows that. FindRole keeps any other cache in the command.
 func (a *analysis) skipCompilerCache(cache *executable, name string, removal edit) error {
-	a.compilerCaches = append(a.compilerCaches, cache)
 	if !a.ignoresPlacement {
 		a.edits = append(a.edits, removal)
 		return a.checkCompilerCache(cache, name)
 	}
+	a.addCache(cache, name)
 	if strings.HasSuffix(name, "ccache") && a.checkCompilerCache(cache, name) == nil {
 		a.edits = append(a.edits, removal)
 	}
@@ -181,6 +181,7 @@ func (a *analysis) checkEnv(arguments []word) error {
 		if err := a.checkAssignment(name); err != nil {
 			return err
 		}
+		a.addAssignment(arguments[0].text)
 	}
 	return newLocalError("env", "env has an option or no program")
 }

@@ -19,7 +19,7 @@ func (c *Classifier) FindRole(command string) (role Role, text string) {
 	switch err := a.checkScript(command, true); {
 	case err != nil || len(a.result.MissingPatterns) > 0 || a.result.Program == "":
 		return RoleScript, command
-	case a.result.IsCompilation && !a.result.HasAddedProgram && len(a.compilerCaches) > 0:
+	case a.result.IsCompilation && !a.result.HasAddedProgram && a.caches != nil:
 		return RoleCachedCompilation, a.applyEdits()
 	}
 	return RoleTool, a.applyEdits()

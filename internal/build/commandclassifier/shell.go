@@ -135,7 +135,19 @@ func (w scriptWalker) checkCall(call *syntax.CallExpr) (err error) {
 			return err
 		}
 	}
+	// The assignments of a simple command do not apply to the expansion of its own words.
+	defer func(assignments []string) { w.assignments = assignments }(w.assignments)
+	for _, assignment := range call.Assigns {
+		value, _ := expand.Literal(&expand.Config{Env: expand.FuncEnviron(w.getVariable)}, assignment.Value) // appendWords has accepted it.
+		w.addAssignment(assignment.Name.Value + "=" + value)
+	}
 	return w.checkProgram(words)
+}
+
+func (a *analysis) addAssignment(assignment string) {
+	if a.ignoresPlacement {
+		a.assignments = append(a.assignments, assignment)
+	}
 }
 
 func (a *analysis) checkAssignment(name string) error {
@@ -174,6 +186,11 @@ func (w scriptWalker) appendWords(words []word, source *syntax.Word) ([]word, er
 func (a *analysis) getVariable(name string) string {
 	if name == "PWD" {
 		return a.workingDirectory
+	}
+	for _, assignment := range slices.Backward(a.assignments) {
+		if value, isAssigned := strings.CutPrefix(assignment, name+"="); isAssigned {
+			return value
+		}
 	}
 	if index := slices.IndexFunc(a.localEnvironment, func(entry string) bool { return strings.HasPrefix(entry, name+"=") }); a.ignoresPlacement && index >= 0 {
 		return a.localEnvironment[index][len(name)+1:]

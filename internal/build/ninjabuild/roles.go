@@ -70,15 +70,15 @@ func (r *scheduler) prepareLocalCommand(t *task) error {
 	if run.isScript {
 		return err
 	}
-	// A compiler cache is skipped only to keep the paths of an earlier observation.
-	if role == commandclassifier.RoleCachedCompilation && run.job.Depfile != "" && !r.state.runs[t.GetName()].GetIsObserved() {
-		if storagePaths := r.classifier.FindCacheStorage(run.job.Command); storagePaths != nil {
-			run.job.Observer = &cacheRecorder{newRecorder(), storagePaths}
-		}
-		return nil
+	// The hits of a compiler cache hide what the compiler reads. It is kept if the depfile is all that earlier runs have shown.
+	if role != commandclassifier.RoleCachedCompilation || run.job.Depfile == "" || r.state.runs[t.GetName()].GetIsObserved() {
+		run.job.Argv[2] = text
 	}
-	// text has no compiler cache, whose server would inherit the filter, and whose hits would hide what the compiler reads.
-	run.job.Argv[2], run.job.Observer = text, newRecorder()
+	if caches := r.classifier.FindCaches(run.job.Argv[2]); caches == nil {
+		run.job.Observer = newRecorder()
+	} else if !caches.HasServer {
+		run.job.Observer = &cacheRecorder{newRecorder(), caches}
+	}
 	return nil
 }
 
