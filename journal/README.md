@@ -203,5 +203,6 @@ These describe designs that have been replaced. Their measurements explain why.
 | [native-review](native-review.md) | An independent test of native debugging, against GDB and under faults |
 | [output-backups](output-backups.md) | A command returns once its outputs have a backup |
 | [local-observation](local-observation.md) | Observing local compilations, dating removals, and daemons under the filter |
+| [compiler-launchers](compiler-launchers.md) | Observing compilations behind `ccache`, `distcc` and `sccache` |
 | [rebuild-rules](rebuild-rules.md) | Two rules for rebuilds |
 | [thread-states](thread-states.md) | Explicit states of a thread |

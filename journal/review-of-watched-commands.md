@@ -43,7 +43,7 @@ Samples of `fs.file-nr` were rejected, because no counter bounds the opens betwe
 **rebuilds-5.** A local compilation behind `ccache` is now observed, without the paths that `ccache --show-config` names. A hit shows the files that the cache hashes, such as specs, and `.incbin` is never a hit.
 The depfile and the include path still count, since a hit searches nothing. Ignoring all calls of the cache's own process was rejected, because a hit would then show nothing.
 In Jansson, a clean build had 31 hits of 31, and clearing the cache rebuilt nothing. The test is `TestLocalCompilationBehindCcacheRunsOnlyAfterAChangeOfItsOwnFiles`.
-Other caches, which may compile in a server, and commands that move the cache themselves stay open: `TestCompilationThatSetsItsCacheDirectoryRunsAfterItsIncbinFileChanges`.
+Other caches, and commands that move the cache themselves, [were ended later](compiler-launchers.md).
 
 **clients-43** was not attempted. The node would have to answer `stat`, `fstat` and `getdents` itself with the client's inode numbers, link counts and owners, which no file report carries yet.
 
