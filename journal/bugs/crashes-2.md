@@ -1,6 +1,6 @@
 # crashes-2: a drain during the stop at a crash can change the verdict
 
-Ids: crashes-2. Tier 1. Status: open
+Ids: crashes-2. Tier 1. Status: fixed
 
 **Found by** an independent model that combined native stops with drains.
 
@@ -11,3 +11,5 @@ Ids: crashes-2. Tier 1. Status: open
 **Way to a fix** The handover carries the crash as the command's result. That is only right if the crash decides the exit code, which is unknown for a child of a script, and for a sanitizer that goes on. A drain could instead wait for the resume, but `SIGTERM` cannot.
 
 **Test** `TestDrainKeepsTheVerdictOfACrashThatHasStoppedTheDebugger` in `test/native`, as an expected failure.
+
+Fixed by logging the crash; see [shown-crashes](../shown-crashes.md).
