@@ -114,8 +114,8 @@ func (t *threadRun) loadArtifact(ctx context.Context, ref *pb.ArtifactRef) (cont
 	return content, err
 }
 
-// runAsOwner runs an operation that publishes artifacts, once a backup has committed a new record. The old copy of a
-// thread that has been recovered elsewhere therefore publishes nothing, even if its node has not heard of that.
+// runAsOwner runs an operation that replicates artifacts, once a backup has committed a new record. The old copy of a
+// thread that has been recovered elsewhere therefore begins none, even if its node has not heard of that.
 func (t *threadRun) runAsOwner(operation func(ctx context.Context) error) error {
 	h, committed := t.host, make(chan struct{})
 	index, effects := h.shard.RecordBarrier()
@@ -132,7 +132,11 @@ func (t *threadRun) runAsOwner(operation func(ctx context.Context) error) error 
 }
 
 func (t *threadRun) syncArtifacts(refs ...*pb.ArtifactRef) error {
-	return t.replicateArtifacts(t.build.node.artifacts.SyncArtifact, refs...)
+	if err := t.replicateArtifacts(t.build.node.artifacts.SyncArtifact, refs...); err != nil {
+		return err
+	}
+	t.host.applyEffects(t.host.shard.RecordPublication(refs))
+	return nil
 }
 
 func (t *threadRun) replicateArtifacts(syncArtifact executor.ArtifactOperation, refs ...*pb.ArtifactRef) error {
@@ -169,7 +173,9 @@ func (t *threadRun) syncCheckpointArtifacts(refs []*pb.ArtifactRef) ([]*pb.Artif
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(refs, func(ref *pb.ArtifactRef) bool { return losses[ref] != nil }), nil
+	refs = slices.DeleteFunc(refs, func(ref *pb.ArtifactRef) bool { return losses[ref] != nil })
+	t.host.applyEffects(t.host.shard.RecordPublication(refs))
+	return refs, nil
 }
 
 // Regenerate implements pb.RegenerationServiceServer.

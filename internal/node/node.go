@@ -212,6 +212,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	})
 	pb.RegisterNativeServiceServer(n.server.GetRegistrar(), n.shared.Debugger)
 	pb.RegisterRegenerationServiceServer(n.server.GetRegistrar(), n)
+	pb.RegisterPublicationServiceServer(n.server.GetRegistrar(), publicationServer{node: n})
 	pb.RegisterLineageServiceServer(n.server.GetRegistrar(), lineageServer{node: n})
 	pb.RegisterHandoverServiceServer(n.server.GetRegistrar(), handoverServer{node: n})
 	goprofile.RegisterService(n.server)

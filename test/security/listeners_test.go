@@ -145,6 +145,7 @@ func TestServersRefuseEveryMethodAndLaneToOtherRoles(t *testing.T) {
 		"ProfileGatewayService": {controllerTarget, []identity.Role{administrator}},
 		"ProfileService":        {nodeTarget, []identity.Role{controller}},
 		"RegenerationService":   nodeRule,
+		"PublicationService":    {nodeTarget, []identity.Role{controller}},
 		"LineageService":        nodeRule,
 		"HandoverService":       nodeRule,
 		"DepartureService":      nodeSessionRule,

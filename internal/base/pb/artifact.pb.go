@@ -1519,7 +1519,9 @@ type DownloadRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Digest []byte                 `protobuf:"bytes,1,opt,name=digest" json:"digest,omitempty"`
 	// As in ArtifactRef. If it is wrong, all nodes are asked.
-	ReplicaGroup  uint64 `protobuf:"fixed64,2,opt,name=replica_group,json=replicaGroup" json:"replica_group,omitempty"`
+	ReplicaGroup uint64 `protobuf:"fixed64,2,opt,name=replica_group,json=replicaGroup" json:"replica_group,omitempty"`
+	// The build has given the client a handle, in a stop or in its log, so the gateway need not ask whether it has published the artifact.
+	HasHandle     bool `protobuf:"varint,3,opt,name=has_handle,json=hasHandle" json:"has_handle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1566,6 +1568,13 @@ func (x *DownloadRequest) GetReplicaGroup() uint64 {
 		return x.ReplicaGroup
 	}
 	return 0
+}
+
+func (x *DownloadRequest) GetHasHandle() bool {
+	if x != nil {
+		return x.HasHandle
+	}
+	return false
 }
 
 // ArtifactReferral asks the holder of an artifact which node to read it from, or answers that.
@@ -1734,10 +1743,12 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x121\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x19.allstop.v1.ArtifactChunkR\x06chunks\"8\n" +
 	"\rReuseResponse\x12'\n" +
-	"\x0fmissing_indexes\x18\x01 \x03(\rR\x0emissingIndexes\"N\n" +
+	"\x0fmissing_indexes\x18\x01 \x03(\rR\x0emissingIndexes\"m\n" +
 	"\x0fDownloadRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12#\n" +
-	"\rreplica_group\x18\x02 \x01(\x06R\freplicaGroup\"|\n" +
+	"\rreplica_group\x18\x02 \x01(\x06R\freplicaGroup\x12\x1d\n" +
+	"\n" +
+	"has_handle\x18\x03 \x01(\bR\thasHandle\"|\n" +
 	"\x10ArtifactReferral\x123\n" +
 	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x1b\n" +
 	"\tis_answer\x18\x02 \x01(\bR\bisAnswer\x12\x16\n" +

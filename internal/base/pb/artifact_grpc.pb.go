@@ -343,7 +343,7 @@ type ArtifactGatewayServiceClient interface {
 	UploadBatch(ctx context.Context, in *UploadRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Accepts one artifact of any size.
 	UploadStream(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[WriteArtifactRequest, Empty], error)
-	// NOT_FOUND unless a build that the user may read pins the artifact.
+	// NOT_FOUND unless a build that the user may read pins the artifact, and has published it.
 	Download(ctx context.Context, in *DownloadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ArtifactChunk], error)
 	// Chooses a holder for each input of a running build, and pins the copies there that the user may read.
 	PlaceInputs(ctx context.Context, in *PlaceInputsRequest, opts ...grpc.CallOption) (*PlaceInputsResponse, error)
@@ -459,7 +459,7 @@ type ArtifactGatewayServiceServer interface {
 	UploadBatch(context.Context, *UploadRequest) (*Empty, error)
 	// Accepts one artifact of any size.
 	UploadStream(grpc.ClientStreamingServer[WriteArtifactRequest, Empty]) error
-	// NOT_FOUND unless a build that the user may read pins the artifact.
+	// NOT_FOUND unless a build that the user may read pins the artifact, and has published it.
 	Download(*DownloadRequest, grpc.ServerStreamingServer[ArtifactChunk]) error
 	// Chooses a holder for each input of a running build, and pins the copies there that the user may read.
 	PlaceInputs(context.Context, *PlaceInputsRequest) (*PlaceInputsResponse, error)

@@ -185,7 +185,7 @@ func (x SpillRecord_Log) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SpillRecord_Log.Descriptor instead.
 func (SpillRecord_Log) EnumDescriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{18, 0}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type RegenerateRequest struct {
@@ -1610,6 +1610,7 @@ type Record struct {
 	//	*Record_Restart
 	//	*Record_ShownCrash
 	//	*Record_WaitStartNs
+	//	*Record_Publication
 	Kind isRecord_Kind `protobuf_oneof:"kind"`
 	// With trap: the new ThreadImage.unconsumed_hit.
 	Hit *Hit `protobuf:"bytes,63,opt,name=hit" json:"hit,omitempty"`
@@ -1858,6 +1859,15 @@ func (x *Record) GetWaitStartNs() int64 {
 	return 0
 }
 
+func (x *Record) GetPublication() *PublicationRecord {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Publication); ok {
+			return x.Publication
+		}
+	}
+	return nil
+}
+
 func (x *Record) GetHit() *Hit {
 	if x != nil {
 		return x.Hit
@@ -1993,6 +2003,10 @@ type Record_WaitStartNs struct {
 	WaitStartNs int64 `protobuf:"varint,100,opt,name=wait_start_ns,json=waitStartNs,oneof"`
 }
 
+type Record_Publication struct {
+	Publication *PublicationRecord `protobuf:"bytes,26,opt,name=publication,oneof"`
+}
+
 func (*Record_Call) isRecord_Kind() {}
 
 func (*Record_Redo) isRecord_Kind() {}
@@ -2035,6 +2049,53 @@ func (*Record_ShownCrash) isRecord_Kind() {}
 
 func (*Record_WaitStartNs) isRecord_Kind() {}
 
+func (*Record_Publication) isRecord_Kind() {}
+
+// PublicationRecord lists artifacts whose sync has returned, each by the first 8 bytes of its digest.
+type PublicationRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []uint64               `protobuf:"fixed64,1,rep,packed,name=keys" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PublicationRecord) Reset() {
+	*x = PublicationRecord{}
+	mi := &file_allstop_v1_shard_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublicationRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublicationRecord) ProtoMessage() {}
+
+func (x *PublicationRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_shard_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublicationRecord.ProtoReflect.Descriptor instead.
+func (*PublicationRecord) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *PublicationRecord) GetKeys() []uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type CallRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Operation Operation              `protobuf:"varint,1,opt,name=operation,enum=allstop.v1.Operation" json:"operation,omitempty"`
@@ -2063,7 +2124,7 @@ type CallRecord struct {
 
 func (x *CallRecord) Reset() {
 	*x = CallRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[16]
+	mi := &file_allstop_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2136,7 @@ func (x *CallRecord) String() string {
 func (*CallRecord) ProtoMessage() {}
 
 func (x *CallRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[16]
+	mi := &file_allstop_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2149,7 @@ func (x *CallRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRecord.ProtoReflect.Descriptor instead.
 func (*CallRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CallRecord) GetOperation() Operation {
@@ -2182,7 +2243,7 @@ type RedoRecord struct {
 
 func (x *RedoRecord) Reset() {
 	*x = RedoRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[17]
+	mi := &file_allstop_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2255,7 @@ func (x *RedoRecord) String() string {
 func (*RedoRecord) ProtoMessage() {}
 
 func (x *RedoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[17]
+	mi := &file_allstop_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2268,7 @@ func (x *RedoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoRecord.ProtoReflect.Descriptor instead.
 func (*RedoRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RedoRecord) GetStep() *HistoryStep {
@@ -2243,7 +2304,7 @@ type SpillRecord struct {
 
 func (x *SpillRecord) Reset() {
 	*x = SpillRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[18]
+	mi := &file_allstop_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2316,7 @@ func (x *SpillRecord) String() string {
 func (*SpillRecord) ProtoMessage() {}
 
 func (x *SpillRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[18]
+	mi := &file_allstop_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2329,7 @@ func (x *SpillRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpillRecord.ProtoReflect.Descriptor instead.
 func (*SpillRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SpillRecord) GetLog() SpillRecord_Log {
@@ -2296,7 +2357,7 @@ type AcceptRecord struct {
 
 func (x *AcceptRecord) Reset() {
 	*x = AcceptRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[19]
+	mi := &file_allstop_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2369,7 @@ func (x *AcceptRecord) String() string {
 func (*AcceptRecord) ProtoMessage() {}
 
 func (x *AcceptRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[19]
+	mi := &file_allstop_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2382,7 @@ func (x *AcceptRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRecord.ProtoReflect.Descriptor instead.
 func (*AcceptRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AcceptRecord) GetFromShard() uint32 {
@@ -2348,7 +2409,7 @@ type AcknowledgeRecord struct {
 
 func (x *AcknowledgeRecord) Reset() {
 	*x = AcknowledgeRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[20]
+	mi := &file_allstop_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2421,7 @@ func (x *AcknowledgeRecord) String() string {
 func (*AcknowledgeRecord) ProtoMessage() {}
 
 func (x *AcknowledgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[20]
+	mi := &file_allstop_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2434,7 @@ func (x *AcknowledgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRecord.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AcknowledgeRecord) GetToShard() uint32 {
@@ -2406,7 +2467,7 @@ type AttemptRecord struct {
 
 func (x *AttemptRecord) Reset() {
 	*x = AttemptRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[21]
+	mi := &file_allstop_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2479,7 @@ func (x *AttemptRecord) String() string {
 func (*AttemptRecord) ProtoMessage() {}
 
 func (x *AttemptRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[21]
+	mi := &file_allstop_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2492,7 @@ func (x *AttemptRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptRecord.ProtoReflect.Descriptor instead.
 func (*AttemptRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AttemptRecord) GetUsesRetry() bool {
@@ -2501,13 +2562,15 @@ type ShardImage struct {
 	AnsweredPassCounts map[uint32]uint64 `protobuf:"bytes,61,rep,name=answered_pass_counts,json=answeredPassCounts" json:"answered_pass_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// By breakpoint: the number of passes that have met its hit condition.
 	SatisfiedPassCounts map[uint32]uint64 `protobuf:"bytes,69,rep,name=satisfied_pass_counts,json=satisfiedPassCounts" json:"satisfied_pass_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The keys of all PublicationRecords, ascending.
+	PublishedKeys []uint64 `protobuf:"fixed64,26,rep,packed,name=published_keys,json=publishedKeys" json:"published_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardImage) Reset() {
 	*x = ShardImage{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[22]
+	mi := &file_allstop_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2582,7 @@ func (x *ShardImage) String() string {
 func (*ShardImage) ProtoMessage() {}
 
 func (x *ShardImage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[22]
+	mi := &file_allstop_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2595,7 @@ func (x *ShardImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardImage.ProtoReflect.Descriptor instead.
 func (*ShardImage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardImage) GetFormatVersion() uint32 {
@@ -2703,6 +2766,13 @@ func (x *ShardImage) GetSatisfiedPassCounts() map[uint32]uint64 {
 	return nil
 }
 
+func (x *ShardImage) GetPublishedKeys() []uint64 {
+	if x != nil {
+		return x.PublishedKeys
+	}
+	return nil
+}
+
 type LinkImage struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Acknowledged uint64                 `protobuf:"varint,1,opt,name=acknowledged" json:"acknowledged,omitempty"`
@@ -2715,7 +2785,7 @@ type LinkImage struct {
 
 func (x *LinkImage) Reset() {
 	*x = LinkImage{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[23]
+	mi := &file_allstop_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2797,7 @@ func (x *LinkImage) String() string {
 func (*LinkImage) ProtoMessage() {}
 
 func (x *LinkImage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[23]
+	mi := &file_allstop_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2810,7 @@ func (x *LinkImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkImage.ProtoReflect.Descriptor instead.
 func (*LinkImage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{23}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LinkImage) GetAcknowledged() uint64 {
@@ -2776,7 +2846,7 @@ type LineageOffset struct {
 
 func (x *LineageOffset) Reset() {
 	*x = LineageOffset{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[24]
+	mi := &file_allstop_v1_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2858,7 @@ func (x *LineageOffset) String() string {
 func (*LineageOffset) ProtoMessage() {}
 
 func (x *LineageOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[24]
+	mi := &file_allstop_v1_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +2871,7 @@ func (x *LineageOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageOffset.ProtoReflect.Descriptor instead.
 func (*LineageOffset) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{24}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LineageOffset) GetDigest() []byte {
@@ -2958,7 +3028,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\aoutcome\x18\x03 \x01(\v2\x13.allstop.v1.OutcomeR\aoutcome\x123\n" +
 	"\amessage\x18\x04 \x01(\v2\x19.allstop.v1.ThreadMessageR\amessage\x12\x1b\n" +
 	"\ttext_hash\x18\x05 \x01(\x06R\btextHash\x12\x12\n" +
-	"\x04site\x18\x06 \x01(\x06R\x04site\"\xb9\t\n" +
+	"\x04site\x18\x06 \x01(\x06R\x04site\"\xfc\t\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x12,\n" +
 	"\x04call\x18\x02 \x01(\v2\x16.allstop.v1.CallRecordH\x00R\x04call\x12,\n" +
@@ -2984,13 +3054,16 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\arestart\x18> \x01(\bH\x00R\arestart\x12:\n" +
 	"\vshown_crash\x18A \x01(\v2\x17.allstop.v1.NativeCrashH\x00R\n" +
 	"shownCrash\x12$\n" +
-	"\rwait_start_ns\x18d \x01(\x03H\x00R\vwaitStartNs\x12!\n" +
+	"\rwait_start_ns\x18d \x01(\x03H\x00R\vwaitStartNs\x12A\n" +
+	"\vpublication\x18\x1a \x01(\v2\x1d.allstop.v1.PublicationRecordH\x00R\vpublication\x12!\n" +
 	"\x03hit\x18? \x01(\v2\x0f.allstop.v1.HitR\x03hit\x12%\n" +
 	"\x0eformat_version\x18\x0f \x01(\rR\rformatVersion\x129\n" +
 	"\trecording\x18\x19 \x01(\v2\x1b.allstop.v1.ThreadRecordingR\trecording\x12+\n" +
 	"\x05spans\x18\x11 \x01(\v2\x15.allstop.v1.SpanBatchR\x05spans\x12(\n" +
 	"\x10saved_span_count\x18\x12 \x01(\x04R\x0esavedSpanCountB\x06\n" +
-	"\x04kindJ\x04\bn\x10o\"\xdd\x03\n" +
+	"\x04kindJ\x04\bn\x10o\"'\n" +
+	"\x11PublicationRecord\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\x06R\x04keys\"\xdd\x03\n" +
 	"\n" +
 	"CallRecord\x123\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x15.allstop.v1.OperationR\toperation\x12-\n" +
@@ -3038,7 +3111,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\fPrintedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.allstop.v1.PrintedLinesR\x05value:\x028\x01J\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x06\x10\n" +
-	"\"\xd9\v\n" +
+	"\"\x80\f\n" +
 	"\n" +
 	"ShardImage\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x121\n" +
@@ -3068,7 +3141,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\vpass_counts\x18< \x03(\v2&.allstop.v1.ShardImage.PassCountsEntryR\n" +
 	"passCounts\x12`\n" +
 	"\x14answered_pass_counts\x18= \x03(\v2..allstop.v1.ShardImage.AnsweredPassCountsEntryR\x12answeredPassCounts\x12c\n" +
-	"\x15satisfied_pass_counts\x18E \x03(\v2/.allstop.v1.ShardImage.SatisfiedPassCountsEntryR\x13satisfiedPassCounts\x1a;\n" +
+	"\x15satisfied_pass_counts\x18E \x03(\v2/.allstop.v1.ShardImage.SatisfiedPassCountsEntryR\x13satisfiedPassCounts\x12%\n" +
+	"\x0epublished_keys\x18\x1a \x03(\x06R\rpublishedKeys\x1a;\n" +
 	"\rForwardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a=\n" +
@@ -3128,7 +3202,7 @@ func file_allstop_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_allstop_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_allstop_v1_shard_proto_goTypes = []any{
 	(Operation)(0),            // 0: allstop.v1.Operation
 	(SpillRecord_Log)(0),      // 1: allstop.v1.SpillRecord.Log
@@ -3148,137 +3222,139 @@ var file_allstop_v1_shard_proto_goTypes = []any{
 	(*Channel)(nil),           // 15: allstop.v1.Channel
 	(*HistoryStep)(nil),       // 16: allstop.v1.HistoryStep
 	(*Record)(nil),            // 17: allstop.v1.Record
-	(*CallRecord)(nil),        // 18: allstop.v1.CallRecord
-	(*RedoRecord)(nil),        // 19: allstop.v1.RedoRecord
-	(*SpillRecord)(nil),       // 20: allstop.v1.SpillRecord
-	(*AcceptRecord)(nil),      // 21: allstop.v1.AcceptRecord
-	(*AcknowledgeRecord)(nil), // 22: allstop.v1.AcknowledgeRecord
-	(*AttemptRecord)(nil),     // 23: allstop.v1.AttemptRecord
-	(*ShardImage)(nil),        // 24: allstop.v1.ShardImage
-	(*LinkImage)(nil),         // 25: allstop.v1.LinkImage
-	(*LineageOffset)(nil),     // 26: allstop.v1.LineageOffset
-	nil,                       // 27: allstop.v1.ThreadImage.PrintedEntry
-	nil,                       // 28: allstop.v1.ThreadImage.ChannelsEntry
-	nil,                       // 29: allstop.v1.ThreadImage.UncreditedEntry
-	nil,                       // 30: allstop.v1.ThreadImage.AcceptedSequencesEntry
-	nil,                       // 31: allstop.v1.ThreadImage.RequiredCreditsEntry
-	nil,                       // 32: allstop.v1.AttemptRecord.PrintedEntry
-	nil,                       // 33: allstop.v1.ShardImage.ForwardsEntry
-	nil,                       // 34: allstop.v1.ShardImage.PassCountsEntry
-	nil,                       // 35: allstop.v1.ShardImage.AnsweredPassCountsEntry
-	nil,                       // 36: allstop.v1.ShardImage.SatisfiedPassCountsEntry
-	(*ArtifactRef)(nil),       // 37: allstop.v1.ArtifactRef
-	(*ThreadRef)(nil),         // 38: allstop.v1.ThreadRef
-	(*Value)(nil),             // 39: allstop.v1.Value
-	(*ThreadResult)(nil),      // 40: allstop.v1.ThreadResult
-	(*LogEntryRef)(nil),       // 41: allstop.v1.LogEntryRef
-	(*ThreadInfo)(nil),        // 42: allstop.v1.ThreadInfo
-	(*Entry)(nil),             // 43: allstop.v1.Entry
-	(*TieredLog)(nil),         // 44: allstop.v1.TieredLog
-	(*ExecutionPoint)(nil),    // 45: allstop.v1.ExecutionPoint
-	(*Hit)(nil),               // 46: allstop.v1.Hit
-	(*NativeCrash)(nil),       // 47: allstop.v1.NativeCrash
-	(Activity)(0),             // 48: allstop.v1.Activity
-	(*LogLine)(nil),           // 49: allstop.v1.LogLine
-	(*Request)(nil),           // 50: allstop.v1.Request
-	(*Outcome)(nil),           // 51: allstop.v1.Outcome
-	(*ThreadRecording)(nil),   // 52: allstop.v1.ThreadRecording
-	(*SpanBatch)(nil),         // 53: allstop.v1.SpanBatch
-	(*RecordingArchive)(nil),  // 54: allstop.v1.RecordingArchive
+	(*PublicationRecord)(nil), // 18: allstop.v1.PublicationRecord
+	(*CallRecord)(nil),        // 19: allstop.v1.CallRecord
+	(*RedoRecord)(nil),        // 20: allstop.v1.RedoRecord
+	(*SpillRecord)(nil),       // 21: allstop.v1.SpillRecord
+	(*AcceptRecord)(nil),      // 22: allstop.v1.AcceptRecord
+	(*AcknowledgeRecord)(nil), // 23: allstop.v1.AcknowledgeRecord
+	(*AttemptRecord)(nil),     // 24: allstop.v1.AttemptRecord
+	(*ShardImage)(nil),        // 25: allstop.v1.ShardImage
+	(*LinkImage)(nil),         // 26: allstop.v1.LinkImage
+	(*LineageOffset)(nil),     // 27: allstop.v1.LineageOffset
+	nil,                       // 28: allstop.v1.ThreadImage.PrintedEntry
+	nil,                       // 29: allstop.v1.ThreadImage.ChannelsEntry
+	nil,                       // 30: allstop.v1.ThreadImage.UncreditedEntry
+	nil,                       // 31: allstop.v1.ThreadImage.AcceptedSequencesEntry
+	nil,                       // 32: allstop.v1.ThreadImage.RequiredCreditsEntry
+	nil,                       // 33: allstop.v1.AttemptRecord.PrintedEntry
+	nil,                       // 34: allstop.v1.ShardImage.ForwardsEntry
+	nil,                       // 35: allstop.v1.ShardImage.PassCountsEntry
+	nil,                       // 36: allstop.v1.ShardImage.AnsweredPassCountsEntry
+	nil,                       // 37: allstop.v1.ShardImage.SatisfiedPassCountsEntry
+	(*ArtifactRef)(nil),       // 38: allstop.v1.ArtifactRef
+	(*ThreadRef)(nil),         // 39: allstop.v1.ThreadRef
+	(*Value)(nil),             // 40: allstop.v1.Value
+	(*ThreadResult)(nil),      // 41: allstop.v1.ThreadResult
+	(*LogEntryRef)(nil),       // 42: allstop.v1.LogEntryRef
+	(*ThreadInfo)(nil),        // 43: allstop.v1.ThreadInfo
+	(*Entry)(nil),             // 44: allstop.v1.Entry
+	(*TieredLog)(nil),         // 45: allstop.v1.TieredLog
+	(*ExecutionPoint)(nil),    // 46: allstop.v1.ExecutionPoint
+	(*Hit)(nil),               // 47: allstop.v1.Hit
+	(*NativeCrash)(nil),       // 48: allstop.v1.NativeCrash
+	(Activity)(0),             // 49: allstop.v1.Activity
+	(*LogLine)(nil),           // 50: allstop.v1.LogLine
+	(*Request)(nil),           // 51: allstop.v1.Request
+	(*Outcome)(nil),           // 52: allstop.v1.Outcome
+	(*ThreadRecording)(nil),   // 53: allstop.v1.ThreadRecording
+	(*SpanBatch)(nil),         // 54: allstop.v1.SpanBatch
+	(*RecordingArchive)(nil),  // 55: allstop.v1.RecordingArchive
 }
 var file_allstop_v1_shard_proto_depIdxs = []int32{
-	37, // 0: allstop.v1.RegenerateRequest.artifact:type_name -> allstop.v1.ArtifactRef
+	38, // 0: allstop.v1.RegenerateRequest.artifact:type_name -> allstop.v1.ArtifactRef
 	4,  // 1: allstop.v1.EnvelopeBatch.envelopes:type_name -> allstop.v1.Envelope
 	5,  // 2: allstop.v1.Envelope.message:type_name -> allstop.v1.ThreadMessage
 	8,  // 3: allstop.v1.Envelope.spawn:type_name -> allstop.v1.ThreadImage
 	6,  // 4: allstop.v1.Envelope.result:type_name -> allstop.v1.ResultEntry
 	7,  // 5: allstop.v1.Envelope.credit:type_name -> allstop.v1.Credit
-	38, // 6: allstop.v1.ThreadMessage.from:type_name -> allstop.v1.ThreadRef
-	39, // 7: allstop.v1.ThreadMessage.value:type_name -> allstop.v1.Value
-	40, // 8: allstop.v1.ResultEntry.result:type_name -> allstop.v1.ThreadResult
-	41, // 9: allstop.v1.ResultEntry.ref:type_name -> allstop.v1.LogEntryRef
-	42, // 10: allstop.v1.ThreadImage.info:type_name -> allstop.v1.ThreadInfo
-	43, // 11: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
-	44, // 12: allstop.v1.ThreadImage.history:type_name -> allstop.v1.TieredLog
+	39, // 6: allstop.v1.ThreadMessage.from:type_name -> allstop.v1.ThreadRef
+	40, // 7: allstop.v1.ThreadMessage.value:type_name -> allstop.v1.Value
+	41, // 8: allstop.v1.ResultEntry.result:type_name -> allstop.v1.ThreadResult
+	42, // 9: allstop.v1.ResultEntry.ref:type_name -> allstop.v1.LogEntryRef
+	43, // 10: allstop.v1.ThreadImage.info:type_name -> allstop.v1.ThreadInfo
+	44, // 11: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
+	45, // 12: allstop.v1.ThreadImage.history:type_name -> allstop.v1.TieredLog
 	13, // 13: allstop.v1.ThreadImage.redo:type_name -> allstop.v1.Redo
-	27, // 14: allstop.v1.ThreadImage.printed:type_name -> allstop.v1.ThreadImage.PrintedEntry
-	45, // 15: allstop.v1.ThreadImage.position:type_name -> allstop.v1.ExecutionPoint
+	28, // 14: allstop.v1.ThreadImage.printed:type_name -> allstop.v1.ThreadImage.PrintedEntry
+	46, // 15: allstop.v1.ThreadImage.position:type_name -> allstop.v1.ExecutionPoint
 	9,  // 16: allstop.v1.ThreadImage.wait:type_name -> allstop.v1.ThreadWait
-	45, // 17: allstop.v1.ThreadImage.checkpoint_position:type_name -> allstop.v1.ExecutionPoint
+	46, // 17: allstop.v1.ThreadImage.checkpoint_position:type_name -> allstop.v1.ExecutionPoint
 	5,  // 18: allstop.v1.ThreadImage.mailbox:type_name -> allstop.v1.ThreadMessage
-	28, // 19: allstop.v1.ThreadImage.channels:type_name -> allstop.v1.ThreadImage.ChannelsEntry
-	29, // 20: allstop.v1.ThreadImage.uncredited:type_name -> allstop.v1.ThreadImage.UncreditedEntry
+	29, // 19: allstop.v1.ThreadImage.channels:type_name -> allstop.v1.ThreadImage.ChannelsEntry
+	30, // 20: allstop.v1.ThreadImage.uncredited:type_name -> allstop.v1.ThreadImage.UncreditedEntry
 	0,  // 21: allstop.v1.ThreadImage.open_client_call:type_name -> allstop.v1.Operation
-	46, // 22: allstop.v1.ThreadImage.unconsumed_hit:type_name -> allstop.v1.Hit
+	47, // 22: allstop.v1.ThreadImage.unconsumed_hit:type_name -> allstop.v1.Hit
 	11, // 23: allstop.v1.ThreadImage.passes:type_name -> allstop.v1.BreakpointPass
-	47, // 24: allstop.v1.ThreadImage.shown_crashes:type_name -> allstop.v1.NativeCrash
-	30, // 25: allstop.v1.ThreadImage.accepted_sequences:type_name -> allstop.v1.ThreadImage.AcceptedSequencesEntry
-	31, // 26: allstop.v1.ThreadImage.required_credits:type_name -> allstop.v1.ThreadImage.RequiredCreditsEntry
-	48, // 27: allstop.v1.ThreadWait.activity:type_name -> allstop.v1.Activity
-	45, // 28: allstop.v1.PositionRecord.position:type_name -> allstop.v1.ExecutionPoint
+	48, // 24: allstop.v1.ThreadImage.shown_crashes:type_name -> allstop.v1.NativeCrash
+	31, // 25: allstop.v1.ThreadImage.accepted_sequences:type_name -> allstop.v1.ThreadImage.AcceptedSequencesEntry
+	32, // 26: allstop.v1.ThreadImage.required_credits:type_name -> allstop.v1.ThreadImage.RequiredCreditsEntry
+	49, // 27: allstop.v1.ThreadWait.activity:type_name -> allstop.v1.Activity
+	46, // 28: allstop.v1.PositionRecord.position:type_name -> allstop.v1.ExecutionPoint
 	9,  // 29: allstop.v1.PositionRecord.wait:type_name -> allstop.v1.ThreadWait
 	11, // 30: allstop.v1.PassRecord.pass:type_name -> allstop.v1.BreakpointPass
-	49, // 31: allstop.v1.PassRecord.line:type_name -> allstop.v1.LogLine
-	44, // 32: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
+	50, // 31: allstop.v1.PassRecord.line:type_name -> allstop.v1.LogLine
+	45, // 32: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
 	0,  // 33: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
-	50, // 34: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
-	51, // 35: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
+	51, // 34: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
+	52, // 35: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
 	5,  // 36: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
-	18, // 37: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
-	19, // 38: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
-	21, // 39: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
-	22, // 40: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
-	40, // 41: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
-	23, // 42: allstop.v1.Record.attempt:type_name -> allstop.v1.AttemptRecord
-	38, // 43: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
+	19, // 37: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
+	20, // 38: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
+	22, // 39: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
+	23, // 40: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
+	41, // 41: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
+	24, // 42: allstop.v1.Record.attempt:type_name -> allstop.v1.AttemptRecord
+	39, // 43: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
 	8,  // 44: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
 	10, // 45: allstop.v1.Record.trap:type_name -> allstop.v1.PositionRecord
 	10, // 46: allstop.v1.Record.position:type_name -> allstop.v1.PositionRecord
-	20, // 47: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
+	21, // 47: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
 	0,  // 48: allstop.v1.Record.client_call:type_name -> allstop.v1.Operation
 	12, // 49: allstop.v1.Record.pass:type_name -> allstop.v1.PassRecord
-	47, // 50: allstop.v1.Record.shown_crash:type_name -> allstop.v1.NativeCrash
-	46, // 51: allstop.v1.Record.hit:type_name -> allstop.v1.Hit
-	52, // 52: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
-	53, // 53: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
-	0,  // 54: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
-	50, // 55: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
-	51, // 56: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
-	8,  // 57: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
-	49, // 58: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
-	45, // 59: allstop.v1.CallRecord.position:type_name -> allstop.v1.ExecutionPoint
-	16, // 60: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
-	45, // 61: allstop.v1.RedoRecord.position:type_name -> allstop.v1.ExecutionPoint
-	1,  // 62: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
-	44, // 63: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
-	4,  // 64: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
-	13, // 65: allstop.v1.AttemptRecord.redo:type_name -> allstop.v1.Redo
-	5,  // 66: allstop.v1.AttemptRecord.returned:type_name -> allstop.v1.ThreadMessage
-	32, // 67: allstop.v1.AttemptRecord.printed:type_name -> allstop.v1.AttemptRecord.PrintedEntry
-	8,  // 68: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
-	44, // 69: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
-	40, // 70: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
-	25, // 71: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
-	49, // 72: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
-	53, // 73: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
-	44, // 74: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
-	26, // 75: allstop.v1.ShardImage.lineage_offsets:type_name -> allstop.v1.LineageOffset
-	54, // 76: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
-	33, // 77: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
-	34, // 78: allstop.v1.ShardImage.pass_counts:type_name -> allstop.v1.ShardImage.PassCountsEntry
-	35, // 79: allstop.v1.ShardImage.answered_pass_counts:type_name -> allstop.v1.ShardImage.AnsweredPassCountsEntry
-	36, // 80: allstop.v1.ShardImage.satisfied_pass_counts:type_name -> allstop.v1.ShardImage.SatisfiedPassCountsEntry
-	4,  // 81: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
-	14, // 82: allstop.v1.ThreadImage.PrintedEntry.value:type_name -> allstop.v1.PrintedLines
-	15, // 83: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
-	14, // 84: allstop.v1.AttemptRecord.PrintedEntry.value:type_name -> allstop.v1.PrintedLines
-	2,  // 85: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
-	37, // 86: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
-	86, // [86:87] is the sub-list for method output_type
-	85, // [85:86] is the sub-list for method input_type
-	85, // [85:85] is the sub-list for extension type_name
-	85, // [85:85] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	48, // 50: allstop.v1.Record.shown_crash:type_name -> allstop.v1.NativeCrash
+	18, // 51: allstop.v1.Record.publication:type_name -> allstop.v1.PublicationRecord
+	47, // 52: allstop.v1.Record.hit:type_name -> allstop.v1.Hit
+	53, // 53: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
+	54, // 54: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
+	0,  // 55: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
+	51, // 56: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
+	52, // 57: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
+	8,  // 58: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
+	50, // 59: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
+	46, // 60: allstop.v1.CallRecord.position:type_name -> allstop.v1.ExecutionPoint
+	16, // 61: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
+	46, // 62: allstop.v1.RedoRecord.position:type_name -> allstop.v1.ExecutionPoint
+	1,  // 63: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
+	45, // 64: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
+	4,  // 65: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
+	13, // 66: allstop.v1.AttemptRecord.redo:type_name -> allstop.v1.Redo
+	5,  // 67: allstop.v1.AttemptRecord.returned:type_name -> allstop.v1.ThreadMessage
+	33, // 68: allstop.v1.AttemptRecord.printed:type_name -> allstop.v1.AttemptRecord.PrintedEntry
+	8,  // 69: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
+	45, // 70: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
+	41, // 71: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
+	26, // 72: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
+	50, // 73: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
+	54, // 74: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
+	45, // 75: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
+	27, // 76: allstop.v1.ShardImage.lineage_offsets:type_name -> allstop.v1.LineageOffset
+	55, // 77: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
+	34, // 78: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
+	35, // 79: allstop.v1.ShardImage.pass_counts:type_name -> allstop.v1.ShardImage.PassCountsEntry
+	36, // 80: allstop.v1.ShardImage.answered_pass_counts:type_name -> allstop.v1.ShardImage.AnsweredPassCountsEntry
+	37, // 81: allstop.v1.ShardImage.satisfied_pass_counts:type_name -> allstop.v1.ShardImage.SatisfiedPassCountsEntry
+	4,  // 82: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
+	14, // 83: allstop.v1.ThreadImage.PrintedEntry.value:type_name -> allstop.v1.PrintedLines
+	15, // 84: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
+	14, // 85: allstop.v1.AttemptRecord.PrintedEntry.value:type_name -> allstop.v1.PrintedLines
+	2,  // 86: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
+	38, // 87: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
+	87, // [87:88] is the sub-list for method output_type
+	86, // [86:87] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_shard_proto_init() }
@@ -3324,6 +3400,7 @@ func file_allstop_v1_shard_proto_init() {
 		(*Record_Restart)(nil),
 		(*Record_ShownCrash)(nil),
 		(*Record_WaitStartNs)(nil),
+		(*Record_Publication)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3331,7 +3408,7 @@ func file_allstop_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_shard_proto_rawDesc), len(file_allstop_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -4,13 +4,15 @@ import (
 	"bytes"
 	"context"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"allstop/internal/base/pb"
 	"allstop/internal/net/identity"
-	"allstop/test/harness/knownbug"
 )
 
 // A node cancels its syncs when it learns that their shard has been recovered elsewhere.
@@ -65,12 +67,13 @@ func TestSyncCancelledBetweenCheckAndCommitStoresAnIntactCopy(t *testing.T) {
 			cancel()
 		}
 	}
-	request := &pb.PersistRequest{Replicas: []*pb.ArtifactReplica{newInlineReplica(ref, testBuild, content)}}
+	request := &pb.PersistRequest{Replicas: []*pb.ArtifactReplica{newInlineReplica(ref, unpublishedBuild, content)}}
 	_, _ = target.persistReplicas(lateCancellationContext{ctx, cancelBeforeCommit}, request)
 	require.Error(t, ctx.Err(), "the context was not checked before the commit")
 	require.True(t, target.hasIntactFile(ref))
-	t.Run("unpublished copy cannot be downloaded", func(t *testing.T) {
-		downloaded, _ := DownloadContent(c.ctx, c.connectAs(identity.RoleUser, "alice", c.startGateway()), ref)
-		knownbug.ExpectFailure(t, "K15", "", string(downloaded))
-	})
+
+	alice, path := c.connectAs(identity.RoleUser, "alice", c.startGateway()), filepath.Join(t.TempDir(), "download")
+	require.Equal(t, codes.NotFound, status.Code(DownloadFile(c.ctx, alice, ref, path)))
+	require.NoError(t, c.nodes[1].store.receiveCopy(bytes.NewReader(content), computeID(content), testBuild, pinProduced))
+	require.NoError(t, DownloadFile(c.ctx, alice, ref, path), "the unpublished copy hides that of another build")
 }

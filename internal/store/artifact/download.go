@@ -18,7 +18,7 @@ import (
 
 // DownloadFile writes the artifact with the digest of ref to path, through a gateway, and creates the parent
 // directories. The file appears atomically, after verification. The error has the gRPC code
-// NOT_FOUND if no build that the user may read has the artifact.
+// NOT_FOUND if no build that the user may read has published the artifact.
 func DownloadFile(ctx context.Context, connection grpc.ClientConnInterface, ref *pb.ArtifactRef, path string) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
@@ -28,7 +28,7 @@ func DownloadFile(ctx context.Context, connection grpc.ClientConnInterface, ref 
 		if err := restrictMode(temporaryPath, path); err != nil {
 			return err
 		}
-		return DownloadToWriter(ctx, connection, ref, file)
+		return receiveDownload(ctx, connection, &pb.DownloadRequest{Digest: ref.GetDigest(), ReplicaGroup: ref.GetReplicaGroup()}, file)
 	})
 	if err != nil {
 		return err
@@ -60,7 +60,7 @@ func restrictMode(path, replacedPath string) error {
 	return nil
 }
 
-// DownloadContent is DownloadFile for content that is to stay in memory, of up to limits.ReadSize bytes.
+// DownloadContent is DownloadToWriter for content that is to stay in memory, of up to limits.ReadSize bytes.
 func DownloadContent(ctx context.Context, connection grpc.ClientConnInterface, ref *pb.ArtifactRef) ([]byte, error) {
 	_, buffer, err := prepareRead(ref)
 	if err != nil {
@@ -72,15 +72,20 @@ func DownloadContent(ctx context.Context, connection grpc.ClientConnInterface, r
 	return buffer.Bytes(), nil
 }
 
-// DownloadToWriter verifies the content once it has written all of it to output.
+// DownloadToWriter downloads ref, a handle that its build has given to the client, whether or not it is synced.
 func DownloadToWriter(ctx context.Context, connection grpc.ClientConnInterface, ref *pb.ArtifactRef, output io.Writer) error {
-	expected, err := parseDigest(ref.GetDigest())
+	return receiveDownload(ctx, connection, &pb.DownloadRequest{Digest: ref.GetDigest(), ReplicaGroup: ref.GetReplicaGroup(), HasHandle: true}, output)
+}
+
+// receiveDownload verifies the content once it has written all of it to output.
+func receiveDownload(ctx context.Context, connection grpc.ClientConnInterface, request *pb.DownloadRequest, output io.Writer) error {
+	expected, err := parseDigest(request.GetDigest())
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := pb.NewArtifactGatewayServiceClient(connection).Download(ctx, &pb.DownloadRequest{Digest: ref.GetDigest(), ReplicaGroup: ref.GetReplicaGroup()})
+	stream, err := pb.NewArtifactGatewayServiceClient(connection).Download(ctx, request)
 	if err != nil {
 		return err
 	}

@@ -41,6 +41,9 @@ type Access interface {
 	CanReadBuild(user identity.Identity, build ids.Build) bool
 	// IsBuildOwner reports whether user has submitted build.
 	IsBuildOwner(user identity.Identity, build ids.Build) bool
+	// IsPublished reports whether one of builds, which all pin digest, has published it. A running build has published its
+	// workspace and each artifact whose sync has returned, and any other build all that it pins.
+	IsPublished(ctx context.Context, builds []ids.Build, digest []byte) (bool, error)
 }
 
 // RegisterGateway adds the users' artifact service to a controller's server.
@@ -246,6 +249,46 @@ func newAbsenceError(name digest, user identity.Identity, isPinned bool, deadNod
 	return status.Error(codes.NotFound, message)
 }
 
+// findPublishedCopy returns a holder of the artifact of request, whose digest is valid, and the builds that were seen to pin it.
+// A pin alone is no publication, since a stop or a recovery cannot prevent a write that has begun from storing its copy.
+func (g *gateway) findPublishedCopy(ctx context.Context, user identity.Identity, request *pb.DownloadRequest) (holder, *pb.ArtifactLocation, error) {
+	name, pins := digest(request.GetDigest()), &pb.ArtifactLocation{}
+	// A further search ignores checkedBuilds, because other nodes may have the pins of other builds.
+	checkedBuilds := map[ids.Build]bool{}
+	isIgnored := func(build ids.Build) bool { return checkedBuilds[build] || !g.access.CanReadBuild(user, build) }
+	var checkError error
+	for {
+		var candidates []ids.Build
+		isLost := false
+		s := &search{remote: g.remote, digests: []digest{name}, hint: locationHint{group: replicaGroup(request.GetReplicaGroup())}, includesMissing: true,
+			accept: func(_ int, location *pb.ArtifactLocation) bool {
+				pins.Builds = append(pins.Builds, location.GetBuilds()...)
+				candidates = slices.DeleteFunc(location.GetBuilds(), isIgnored)
+				isLost = isLost || len(candidates) > 0 && location.GetIsMissing()
+				return len(candidates) > 0 && !location.GetIsMissing()
+			}}
+		s.queryPredictedNodes(ctx)
+		if err := s.queryAllNodes(ctx); err != nil {
+			return holder{}, nil, err
+		}
+		found, ok := s.holders[0]
+		if !ok {
+			return holder{}, nil, cmp.Or(checkError, newAbsenceError(name, user, isLost, s.silent))
+		}
+		if request.GetHasHandle() {
+			return found, pins, nil
+		}
+		isPublished, err := g.access.IsPublished(ctx, candidates, name[:])
+		if isPublished {
+			return found, pins, nil
+		}
+		checkError = cmp.Or(checkError, err)
+		for _, build := range candidates {
+			checkedBuilds[build] = true
+		}
+	}
+}
+
 func (g *gateway) Download(request *pb.DownloadRequest, stream grpc.ServerStreamingServer[pb.ArtifactChunk]) error {
 	ctx := stream.Context()
 	user, err := g.admitUser(ctx)
@@ -256,21 +299,11 @@ func (g *gateway) Download(request *pb.DownloadRequest, stream grpc.ServerStream
 	if err != nil {
 		return convertToStatus(err)
 	}
-	hint := locationHint{group: replicaGroup(request.GetReplicaGroup())}
-	pins := &pb.ArtifactLocation{}
-	s := &search{remote: g.remote, digests: []digest{name}, hint: hint, includesMissing: true, accept: func(_ int, location *pb.ArtifactLocation) bool {
-		pins.Builds = append(pins.Builds, location.GetBuilds()...)
-		return !location.GetIsMissing() && g.canReadCopy(user, location)
-	}}
-	s.queryPredictedNodes(ctx)
-	if err := s.queryAllNodes(ctx); err != nil {
+	found, pins, err := g.findPublishedCopy(ctx, user, request)
+	if err != nil {
 		return convertToStatus(err)
 	}
-	found, ok := s.holders[0]
-	if !ok {
-		return newAbsenceError(name, user, g.canReadCopy(user, pins), s.silent)
-	}
-	hint.node = found.node.GetName()
+	hint := locationHint{node: found.node.GetName(), group: replicaGroup(request.GetReplicaGroup())}
 	options := readOptions{hint: hint, verifyFirst: true}
 	_, err = g.remote.readContent(ctx, contentID{name, found.size}, options, func(chunk *pb.ArtifactChunk) error {
 		if err := g.access.CheckLease(); err != nil {

@@ -43,6 +43,13 @@ func (a testAccess) IsBuildOwner(user identity.Identity, build ids.Build) bool {
 	return a.CanReadBuild(user, build)
 }
 
+// unpublishedBuild is a running build of Alice that has published nothing.
+const unpublishedBuild = 99
+
+func (testAccess) IsPublished(_ context.Context, builds []ids.Build, _ []byte) (bool, error) {
+	return slices.ContainsFunc(builds, func(build ids.Build) bool { return build != unpublishedBuild }), nil
+}
+
 func (c *testCluster) startGateway() transport.Target {
 	member := c.pool.NewMember(identity.RoleController, "controller")
 	RegisterGateway(member.Server, c.newRemote(), testAccess{})

@@ -32,6 +32,8 @@ func (*testPool) CheckLease() error                      { return nil }
 
 func (*testPool) IsBuildOwner(identity.Identity, ids.Build) bool { return true }
 
+func (*testPool) IsPublished(context.Context, []ids.Build, []byte) (bool, error) { return true, nil }
+
 func (*testPool) CanReadBuild(identity.Identity, ids.Build) bool { return true }
 func (*testPool) ReserveBuild(_ context.Context, _ identity.Identity, uploadID string) (ids.Build, error) {
 	build, err := strconv.ParseUint(uploadID, 10, 64)

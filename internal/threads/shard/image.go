@@ -78,6 +78,7 @@ func (s *state) loadImage(image *pb.ShardImage) {
 	for _, entry := range image.LineageOffsets {
 		s.lineageOffsets[string(entry.Digest)] = entry.Offset
 	}
+	s.addPublications(image.PublishedKeys)
 	s.spans, s.spanCount = image.Spans, image.SpanCount
 	s.droppedMessageCount = image.DroppedMessageCount
 	maps.Copy(s.passCounts, image.PassCounts)
@@ -96,6 +97,7 @@ func (s *state) buildImage() *pb.ShardImage {
 		ReportedResults:     s.reportedResults,
 		Lineage:             s.lineage,
 		Archive:             s.archive,
+		PublishedKeys:       slices.Sorted(maps.Keys(s.publishedKeys)),
 		Ended:               s.ended,
 		Watched:             encodeSet(s.watched),
 		UnansweredWatches:   encodeSet(s.unansweredWatches),

@@ -49,6 +49,8 @@ type Shard struct {
 	previousBackedUpIndex uint64
 	// lastVisibleIndex leaves out the records that have only spans.
 	lastVisibleIndex uint64
+	// lastPublicationIndex is that of the last pb.PublicationRecord.
+	lastPublicationIndex uint64
 	// changeCount rises whenever the passive state may change. The other two are its values at the last tick and at
 	// the last report of that state.
 	changeCount, tickChangeCount, reportedChangeCount uint64

@@ -13,7 +13,7 @@ func (s *Shard) EstimateMemory() int {
 	state := s.state
 	encodedSize := state.results.SizeVT() + state.lineage.SizeVT() + state.archive.SizeVT() + state.unsavedLogSize
 	messageCount := 0
-	entryCount := len(state.resultIndexes) + len(state.watched) + len(state.forwards) + 2*len(state.lineageOffsets)
+	entryCount := len(state.resultIndexes) + len(state.watched) + len(state.forwards) + 2*len(state.lineageOffsets) + len(state.publishedKeys)
 	for _, thread := range state.threads {
 		encodedSize += thread.SizeVT()
 		messageCount += len(thread.Mailbox)

@@ -51,6 +51,8 @@ type state struct {
 	lineage        *pb.TieredLog
 	lineageOffsets map[string]uint64
 	archive        *pb.RecordingArchive
+	// publishedKeys holds the keys of all pb.PublicationRecords.
+	publishedKeys map[uint64]bool
 	// spillableSize is the size of the tails worth spilling, and outboxSize that of the spawns, results and messages in outboxes.
 	spillableSize, outboxSize int
 
@@ -91,6 +93,7 @@ func newState(id ids.Shard) *state {
 		forwards:          map[ids.Thread]ids.Shard{},
 		lineage:           &pb.TieredLog{},
 		lineageOffsets:    map[string]uint64{},
+		publishedKeys:     map[uint64]bool{},
 		archive:           &pb.RecordingArchive{Log: &pb.TieredLog{}},
 
 		passCounts: map[uint32]uint64{}, answeredPassCounts: map[uint32]uint64{}, satisfiedPassCounts: map[uint32]uint64{},
@@ -150,6 +153,8 @@ func (s *state) applyRecord(record *pb.Record) {
 		s.openClientCall(thread, kind.ClientCall)
 	case *pb.Record_Move:
 		s.moveThread(thread, ids.Shard(kind.Move))
+	case *pb.Record_Publication:
+		s.addPublications(kind.Publication.Keys)
 	case *pb.Record_Spill:
 		s.applySpill(ids.Thread(record.Thread), kind.Spill)
 	}
