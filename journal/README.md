@@ -191,6 +191,7 @@ These describe designs that have been replaced. Their measurements explain why.
 | [unobserved-copies](unobserved-copies.md) | Copies of excluded files by Ninja, a configuration or another build |
 | [exclusion](exclusion.md) | Exclusion: two rules in place of searches and scanners |
 | [frozen-log-and-two-clocks](frozen-log-and-two-clocks.md) | A frozen log, two clocks and one budget for a stop |
+| [published-artifacts](published-artifacts.md) | A record publishes an artifact, and a pin does not |
 | [handover](handover.md) | Threads leave a live node without a gap |
 | [group-failures](group-failures.md) | Copies that survive two nodes, a zone or all spot nodes |
 | [log-quorums](log-quorums.md) | Where event logs live |

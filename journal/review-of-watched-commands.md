@@ -28,7 +28,7 @@ These were judged by reasoning.
 | Argument | Verdict |
 |---|---|
 | K14 | It holds: no stop can show a value that only a dead node has, and the revision says so. |
-| K15 | It holds for the storing of a copy, and not for its download, which is open: `TestSyncCancelledBetweenCheckAndCommitStoresAnIntactCopy`. |
+| K15 | It holds for the storing of a copy, and not for its download, which was [then fixed](published-artifacts.md): `TestSyncCancelledBetweenCheckAndCommitStoresAnIntactCopy`. |
 | operator-11, in the migration | It holds for a directory without traces. With traces the runs can differ in their times, which 814fc310 used. The rule that identity is declared withdraws that inference, and the path in a local cluster is the declaration. |
 | operator-52, with a second tracer | It holds. The agent could perform the `write` calls of such a thread itself, but not its stores to a mapping. The result is kept out of the cache and still returned, since discarding it would fail every sanitized program on a disk. |
 | A copy of an excluded file without a record | It holds for `cp`. For `file(READ)`, withholding the whole build directory would be a safe side, but the manifest's inputs count as its depfile, and an incomplete depfile is equally invisible. |

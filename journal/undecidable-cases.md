@@ -38,7 +38,7 @@ Waiting for them would only make the first revision partial too, with the same v
 
 **K15.** A replica has checked that its request is not cancelled, and is then paused before its rename. In one run the writer still owns its shard, and the sync needs the copy. In the other the shard is sealed and the build stopped meanwhile.
 No message can reach the replica between the two steps, and a recovery that waited for it would hang beside any silent node. The safe side is that no thread, log line or debugger gets the handle, which is what publishes an artifact.
-A user who knows the digest can download the copy, as also that of a `write_artifact` which a stop has overtaken. Hiding those would need the writer's generation in each pin, and a question to the shard's owner in each download. That is possible, and was not built.
+A user who knows the digest can download the copy, as also that of a `write_artifact` which a stop has overtaken. Hiding those would need the writer's generation in each pin, and a question to the shard's owner in each download. That is possible, and was [built later](published-artifacts.md).
 
 **K31.** Rounds that add hits ended after ten, although the budget was not used up. They now go on. Beyond the budget, a slow chain looks like a dead node.
 A message to a thread in other code may or may not lead to a hit, and only running that thread can tell. Such rounds keep their 60 ms, since every busy build has such messages and would otherwise spend the whole budget on each storm.

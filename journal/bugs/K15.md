@@ -1,6 +1,6 @@
 # K15: an old copy of a thread publishes artifacts during a complete stop
 
-Ids: K15. Tier 1. Status: partly fixed (a sync that began before the seal can still store its copies)
+Ids: K15. Tier 1. Status: fixed (a late copy can be stored, but not downloaded)
 
 **Found by** the project's own network tests; an independent model reproduced it on real processes
 
@@ -23,3 +23,5 @@ any check before the rename leaves the same interval. That needs a fence on ever
 **Closed.** Impossible for the storing of a copy: see [the limits of pools and stops](../undecidable-cases.md).
 
 **Reopened for the download.** An independent model has checked that only the storing is impossible: see [the review](../review-of-watched-commands.md).
+
+**Fixed.** A download from a running build needs [a publication in its event log](../published-artifacts.md).
