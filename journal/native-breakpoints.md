@@ -60,9 +60,8 @@ A signal that arrives before the instruction must wait for it, or its handler re
 What remains is one stop, with two wakeups across virtual CPUs. Less needs the condition compiled into the process.
 A breakpoint adds 5.4 to 6.0 ms to a small C++ command on one core. Slots for the loader's hook saved two of its stops, but no time that the noise let show, and were dropped.
 
-[forced-sigtrap](forced-sigtrap.md) and [native-steps](native-steps.md) continue this entry, and close native-1, native-3 and native-4.
+[forced-sigtrap](forced-sigtrap.md) and [native-steps](native-steps.md) continue this entry, and close native-1, native-3 and native-4. [staged-sources](staged-sources.md) closes native-5.
 
 ## Open
 
 - A program cannot gain privileges while a tracer without them follows it.
-- Two sources that are staged under one name share their breakpoints.

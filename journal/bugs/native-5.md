@@ -1,6 +1,6 @@
 # native-5: two sources that are staged under one name share their breakpoints
 
-Ids: native-5. Tier 1. Status: open
+Ids: native-5. Tier 1. Status: fixed
 
 **Found by** the author of native breakpoints, and reproduced by an independent model.
 
@@ -10,4 +10,6 @@ Ids: native-5. Tier 1. Status: open
 
 **Way to a fix** The breakpoint carries the digest of its file, and the node compares that with the input which it finds for the source text of a frame. That lineage ends at a synced artifact, and GCC writes no checksum into the line table.
 
-**Test** `TestBreakpointAppliesToOneOfTwoSourcesThatAreStagedUnderOneName` in `test/native`, as an expected failure.
+**Test** `TestBreakpointAppliesToOneOfTwoSourcesThatAreStagedUnderOneName` in `test/native`.
+
+**End** Fixed: the content decides. See [staged-sources](../staged-sources.md).

@@ -2742,6 +2742,8 @@ type Breakpoint struct {
 	FileAliases []string `protobuf:"bytes,10,rep,name=file_aliases,json=fileAliases" json:"file_aliases,omitempty"`
 	// Set by the coordinator unless the breakpoint's session is one of the build's owner.
 	IsOfOtherUser bool `protobuf:"varint,11,opt,name=is_of_other_user,json=isOfOtherUser" json:"is_of_other_user,omitempty"`
+	// If set, a source that a command had as an input must be this one. Otherwise its name suffices.
+	Source        *SourceIdentity `protobuf:"bytes,12,opt,name=source" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2853,6 +2855,121 @@ func (x *Breakpoint) GetIsOfOtherUser() bool {
 	return false
 }
 
+func (x *Breakpoint) GetSource() *SourceIdentity {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+// SourceIdentity tells the file of a native breakpoint from others that a build stages under the same name.
+type SourceIdentity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The SHA-256 of its content, or empty if the debugger cannot read it.
+	Digest []byte `protobuf:"bytes,1,opt,name=digest" json:"digest,omitempty"`
+	// Those that the build's files spell out.
+	PrefixMaps    []*PrefixMap `protobuf:"bytes,2,rep,name=prefix_maps,json=prefixMaps" json:"prefix_maps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceIdentity) Reset() {
+	*x = SourceIdentity{}
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceIdentity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceIdentity) ProtoMessage() {}
+
+func (x *SourceIdentity) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceIdentity.ProtoReflect.Descriptor instead.
+func (*SourceIdentity) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *SourceIdentity) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *SourceIdentity) GetPrefixMaps() []*PrefixMap {
+	if x != nil {
+		return x.PrefixMaps
+	}
+	return nil
+}
+
+// PrefixMap is the argument of a flag with which a compiler changes the paths in debug information.
+type PrefixMap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix" json:"prefix,omitempty"`
+	Replacement   string                 `protobuf:"bytes,2,opt,name=replacement" json:"replacement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrefixMap) Reset() {
+	*x = PrefixMap{}
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrefixMap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrefixMap) ProtoMessage() {}
+
+func (x *PrefixMap) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrefixMap.ProtoReflect.Descriptor instead.
+func (*PrefixMap) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *PrefixMap) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *PrefixMap) GetReplacement() string {
+	if x != nil {
+		return x.Replacement
+	}
+	return ""
+}
+
 // BreakpointStatus reports that a process has the code of a native breakpoint, or why one cannot stop there.
 type BreakpointStatus struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -2866,7 +2983,7 @@ type BreakpointStatus struct {
 
 func (x *BreakpointStatus) Reset() {
 	*x = BreakpointStatus{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[29]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2878,7 +2995,7 @@ func (x *BreakpointStatus) String() string {
 func (*BreakpointStatus) ProtoMessage() {}
 
 func (x *BreakpointStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[29]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2891,7 +3008,7 @@ func (x *BreakpointStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BreakpointStatus.ProtoReflect.Descriptor instead.
 func (*BreakpointStatus) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{29}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BreakpointStatus) GetBreakpointId() uint32 {
@@ -2942,7 +3059,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[30]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3071,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[30]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3084,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{30}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Query) GetThread() uint32 {
@@ -3128,7 +3245,7 @@ type QueryResult struct {
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[31]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3140,7 +3257,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[31]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3153,7 +3270,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{31}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *QueryResult) GetError() string {
@@ -3196,7 +3313,7 @@ type Variable struct {
 
 func (x *Variable) Reset() {
 	*x = Variable{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[32]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3208,7 +3325,7 @@ func (x *Variable) String() string {
 func (*Variable) ProtoMessage() {}
 
 func (x *Variable) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[32]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3221,7 +3338,7 @@ func (x *Variable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Variable.ProtoReflect.Descriptor instead.
 func (*Variable) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{32}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Variable) GetName() string {
@@ -3497,7 +3614,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\battached\x18\x01 \x01(\bR\battached\x12&\n" +
 	"\x0fstop_on_failure\x18\x02 \x01(\bR\rstopOnFailure\x12\"\n" +
 	"\rstop_on_entry\x18\x03 \x01(\bR\vstopOnEntry\x128\n" +
-	"\vbreakpoints\x18\x04 \x03(\v2\x16.allstop.v1.BreakpointR\vbreakpoints\"\xd2\x02\n" +
+	"\vbreakpoints\x18\x04 \x03(\v2\x16.allstop.v1.BreakpointR\vbreakpoints\"\x86\x03\n" +
 	"\n" +
 	"Breakpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -3512,7 +3629,15 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\tis_native\x18\t \x01(\bR\bisNative\x12!\n" +
 	"\ffile_aliases\x18\n" +
 	" \x03(\tR\vfileAliases\x12'\n" +
-	"\x10is_of_other_user\x18\v \x01(\bR\risOfOtherUser\"e\n" +
+	"\x10is_of_other_user\x18\v \x01(\bR\risOfOtherUser\x122\n" +
+	"\x06source\x18\f \x01(\v2\x1a.allstop.v1.SourceIdentityR\x06source\"`\n" +
+	"\x0eSourceIdentity\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x126\n" +
+	"\vprefix_maps\x18\x02 \x03(\v2\x15.allstop.v1.PrefixMapR\n" +
+	"prefixMaps\"E\n" +
+	"\tPrefixMap\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12 \n" +
+	"\vreplacement\x18\x02 \x01(\tR\vreplacement\"e\n" +
 	"\x10BreakpointStatus\x12#\n" +
 	"\rbreakpoint_id\x18\x01 \x01(\rR\fbreakpointId\x12\x12\n" +
 	"\x04line\x18\x02 \x01(\rR\x04line\x12\x18\n" +
@@ -3574,7 +3699,7 @@ func file_allstop_v1_interpreter_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_interpreter_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_interpreter_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_allstop_v1_interpreter_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_allstop_v1_interpreter_proto_goTypes = []any{
 	(ArtifactKind)(0),         // 0: allstop.v1.ArtifactKind
 	(StepKind)(0),             // 1: allstop.v1.StepKind
@@ -3607,18 +3732,20 @@ var file_allstop_v1_interpreter_proto_goTypes = []any{
 	(*Outcome)(nil),           // 28: allstop.v1.Outcome
 	(*BreakpointSet)(nil),     // 29: allstop.v1.BreakpointSet
 	(*Breakpoint)(nil),        // 30: allstop.v1.Breakpoint
-	(*BreakpointStatus)(nil),  // 31: allstop.v1.BreakpointStatus
-	(*Query)(nil),             // 32: allstop.v1.Query
-	(*QueryResult)(nil),       // 33: allstop.v1.QueryResult
-	(*Variable)(nil),          // 34: allstop.v1.Variable
-	nil,                       // 35: allstop.v1.Program.ParamsEntry
-	nil,                       // 36: allstop.v1.SpawnRequest.LabelsEntry
-	nil,                       // 37: allstop.v1.Outcome.NodeLabelsEntry
+	(*SourceIdentity)(nil),    // 31: allstop.v1.SourceIdentity
+	(*PrefixMap)(nil),         // 32: allstop.v1.PrefixMap
+	(*BreakpointStatus)(nil),  // 33: allstop.v1.BreakpointStatus
+	(*Query)(nil),             // 34: allstop.v1.Query
+	(*QueryResult)(nil),       // 35: allstop.v1.QueryResult
+	(*Variable)(nil),          // 36: allstop.v1.Variable
+	nil,                       // 37: allstop.v1.Program.ParamsEntry
+	nil,                       // 38: allstop.v1.SpawnRequest.LabelsEntry
+	nil,                       // 39: allstop.v1.Outcome.NodeLabelsEntry
 }
 var file_allstop_v1_interpreter_proto_depIdxs = []int32{
 	7,  // 0: allstop.v1.Program.modules:type_name -> allstop.v1.Module
 	8,  // 1: allstop.v1.Program.functions:type_name -> allstop.v1.Function
-	35, // 2: allstop.v1.Program.params:type_name -> allstop.v1.Program.ParamsEntry
+	37, // 2: allstop.v1.Program.params:type_name -> allstop.v1.Program.ParamsEntry
 	12, // 3: allstop.v1.Program.workspace:type_name -> allstop.v1.ArtifactRef
 	3,  // 4: allstop.v1.Program.target_map:type_name -> allstop.v1.TargetMap
 	5,  // 5: allstop.v1.TargetMap.targets:type_name -> allstop.v1.Target
@@ -3650,7 +3777,7 @@ var file_allstop_v1_interpreter_proto_depIdxs = []int32{
 	13, // 31: allstop.v1.Request.attachment:type_name -> allstop.v1.Value
 	12, // 32: allstop.v1.Request.tree_members:type_name -> allstop.v1.ArtifactRef
 	14, // 33: allstop.v1.SpawnRequest.entry:type_name -> allstop.v1.Entry
-	36, // 34: allstop.v1.SpawnRequest.labels:type_name -> allstop.v1.SpawnRequest.LabelsEntry
+	38, // 34: allstop.v1.SpawnRequest.labels:type_name -> allstop.v1.SpawnRequest.LabelsEntry
 	11, // 35: allstop.v1.JoinRequest.thread:type_name -> allstop.v1.ThreadRef
 	11, // 36: allstop.v1.WaitAnyRequest.threads:type_name -> allstop.v1.ThreadRef
 	11, // 37: allstop.v1.SendRequest.to:type_name -> allstop.v1.ThreadRef
@@ -3668,15 +3795,17 @@ var file_allstop_v1_interpreter_proto_depIdxs = []int32{
 	11, // 49: allstop.v1.Outcome.thread:type_name -> allstop.v1.ThreadRef
 	12, // 50: allstop.v1.Outcome.artifact:type_name -> allstop.v1.ArtifactRef
 	26, // 51: allstop.v1.Outcome.command:type_name -> allstop.v1.CommandResult
-	37, // 52: allstop.v1.Outcome.node_labels:type_name -> allstop.v1.Outcome.NodeLabelsEntry
+	39, // 52: allstop.v1.Outcome.node_labels:type_name -> allstop.v1.Outcome.NodeLabelsEntry
 	30, // 53: allstop.v1.BreakpointSet.breakpoints:type_name -> allstop.v1.Breakpoint
-	34, // 54: allstop.v1.QueryResult.variable:type_name -> allstop.v1.Variable
-	34, // 55: allstop.v1.QueryResult.children:type_name -> allstop.v1.Variable
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	31, // 54: allstop.v1.Breakpoint.source:type_name -> allstop.v1.SourceIdentity
+	32, // 55: allstop.v1.SourceIdentity.prefix_maps:type_name -> allstop.v1.PrefixMap
+	36, // 56: allstop.v1.QueryResult.variable:type_name -> allstop.v1.Variable
+	36, // 57: allstop.v1.QueryResult.children:type_name -> allstop.v1.Variable
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_interpreter_proto_init() }
@@ -3712,7 +3841,7 @@ func file_allstop_v1_interpreter_proto_init() {
 		(*TreeEntry_Directory)(nil),
 		(*TreeEntry_Deleted)(nil),
 	}
-	file_allstop_v1_interpreter_proto_msgTypes[30].OneofWrappers = []any{
+	file_allstop_v1_interpreter_proto_msgTypes[32].OneofWrappers = []any{
 		(*Query_Locals)(nil),
 		(*Query_Globals)(nil),
 		(*Query_Expression)(nil),
@@ -3726,7 +3855,7 @@ func file_allstop_v1_interpreter_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_interpreter_proto_rawDesc), len(file_allstop_v1_interpreter_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

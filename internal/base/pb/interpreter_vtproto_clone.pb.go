@@ -155,6 +155,7 @@ func (m *Breakpoint) CloneVT() *Breakpoint {
 	r.LogMessage = m.LogMessage
 	r.IsNative = m.IsNative
 	r.IsOfOtherUser = m.IsOfOtherUser
+	r.Source = m.Source.CloneVT()
 	if rhs := m.TargetRanges; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -173,6 +174,52 @@ func (m *Breakpoint) CloneVT() *Breakpoint {
 }
 
 func (m *Breakpoint) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *SourceIdentity) CloneVT() *SourceIdentity {
+	if m == nil {
+		return (*SourceIdentity)(nil)
+	}
+	r := new(SourceIdentity)
+	if rhs := m.Digest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Digest = tmpBytes
+	}
+	if rhs := m.PrefixMaps; rhs != nil {
+		tmpContainer := make([]*PrefixMap, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.PrefixMaps = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SourceIdentity) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *PrefixMap) CloneVT() *PrefixMap {
+	if m == nil {
+		return (*PrefixMap)(nil)
+	}
+	r := new(PrefixMap)
+	r.Prefix = m.Prefix
+	r.Replacement = m.Replacement
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *PrefixMap) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -404,11 +451,72 @@ func (this *Breakpoint) EqualVT(that *Breakpoint) bool {
 	if this.IsOfOtherUser != that.IsOfOtherUser {
 		return false
 	}
+	if !this.Source.EqualVT(that.Source) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Breakpoint) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Breakpoint)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SourceIdentity) EqualVT(that *SourceIdentity) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if string(this.Digest) != string(that.Digest) {
+		return false
+	}
+	if len(this.PrefixMaps) != len(that.PrefixMaps) {
+		return false
+	}
+	for i, vx := range this.PrefixMaps {
+		vy := that.PrefixMaps[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &PrefixMap{}
+			}
+			if q == nil {
+				q = &PrefixMap{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SourceIdentity) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SourceIdentity)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *PrefixMap) EqualVT(that *PrefixMap) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Prefix != that.Prefix {
+		return false
+	}
+	if this.Replacement != that.Replacement {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *PrefixMap) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*PrefixMap)
 	if !ok {
 		return false
 	}

@@ -11,19 +11,19 @@ import (
 	"allstop/internal/debug/debugger"
 )
 
-// findNativeSource returns the name of the source of group, or "" if that is not native code.
-func (a *adapter) findNativeSource(group breakpointGroup) string {
+// findNativeSource returns the source of group, or nil if that is not native code. It has a content only if a stack has shown that.
+func (a *adapter) findNativeSource(group breakpointGroup) *pb.Module {
 	if file := a.sources.findNativeFile(group.reference); file != nil {
-		return file.Path
+		return file
 	} else if debugger.IsNativeSource(group.path) {
-		return group.path
+		return &pb.Module{Path: group.path}
 	}
-	return ""
+	return nil
 }
 
-func (a *adapter) resolveInNativeSource(requested *pb.Breakpoint, name string) (resolution, error) {
+func (a *adapter) resolveInNativeSource(requested *pb.Breakpoint, file *pb.Module) (resolution, error) {
 	located := requested.CloneVT()
-	a.sources.checkout.SetNativeFile(located, name)
+	a.sources.checkout.SetNativeFile(located, file.Path, file.Source)
 	return a.resolveInModules(located, &pb.Module{Path: located.File})
 }
 

@@ -32,7 +32,7 @@ func (a *adapter) newResolver(group breakpointGroup, hasBreakpoints bool) breakp
 		err = errNoDebug
 	case group == breakpointGroup{}:
 		return func(requested *pb.Breakpoint) (resolution, error) { return a.resolveInModules(requested, &pb.Module{}) }
-	case a.findNativeSource(group) != "":
+	case a.findNativeSource(group) != nil:
 		return func(requested *pb.Breakpoint) (resolution, error) {
 			return a.resolveInNativeSource(requested, a.findNativeSource(group))
 		}

@@ -28,6 +28,8 @@ type Checkout struct {
 	directory string
 	// similarity is what measureSimilarity gave when directory was chosen.
 	similarity float64
+	// stagesInputs is false for Ninja builds and tests, whose commands see the user's files at their own paths.
+	stagesInputs bool
 }
 
 // NewCheckout returns the checkout of program in directory, by default the working directory. Unless isCertain,
@@ -36,7 +38,7 @@ func NewCheckout(program *pb.Program, directory string, isCertain bool) *Checkou
 	if !IsAbsolutePath(directory) {
 		directory, _ = filepath.Abs(directory) // On failure all files count as missing.
 	}
-	c := &Checkout{modules: program.Modules, directory: directory, similarity: certainSimilarity}
+	c := &Checkout{modules: program.Modules, directory: directory, similarity: certainSimilarity, stagesInputs: program.TargetMap == nil}
 	if !isCertain {
 		c.similarity = c.measureSimilarity(directory)
 	}

@@ -2,6 +2,7 @@ package debugger
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -9,11 +10,13 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/base/pb"
+	"allstop/internal/exec/backtrace"
 	"allstop/internal/exec/condition"
 )
 
@@ -27,6 +30,8 @@ var (
 	nativeExtensions = strings.Fields(".c .cc .cp .cpp .cxx .c++ .cppm .ixx .h .hh .hpp .hxx .h++ .inc .inl .ipp .tcc .tpp .def .y .yy .l .ll .s .rs")
 	// nativeFunctionPattern matches a qualified name, with any template arguments, or an operator.
 	nativeFunctionPattern = regexp.MustCompile(`^([\pL_][\pL\w]*(<.*>)?::)*(~?[\pL_][\pL\w]*(<.*>)?|operator(\(\)|\[\]|[-+*/%^&|~!=<>,]+))$`)
+	// namedLinePattern matches a line of every source with a name, which an editor can enter only as a function.
+	namedLinePattern = regexp.MustCompile(`^(.*[^:]):(\d{1,9})$`)
 )
 
 // IsNativeSource reports whether a breakpoint in the file called name is one in native code.
@@ -44,15 +49,25 @@ func IsNativeFunction(program *pb.Program, name string) bool {
 }
 
 // SetNativeFile makes breakpoint one in the user's source called name. A prefix map or the inputs of a compiler can give that
-// a shorter path, so each suffix of its path is an alias, unless the checkout has another file there.
-func (c *Checkout) SetNativeFile(breakpoint *pb.Breakpoint, name string) {
-	breakpoint.IsNative, breakpoint.File, breakpoint.FileAliases = true, normalizePath(name), nil
+// a shorter path, so each suffix of its path is an alias, unless the checkout has another file there. Where a build has staged
+// a source under such a name, the content decides. That is the file's, unless a stack has shown shownContent under name.
+func (c *Checkout) SetNativeFile(breakpoint *pb.Breakpoint, name string, shownContent []byte) {
+	breakpoint.IsNative, breakpoint.File, breakpoint.FileAliases, breakpoint.Source = true, normalizePath(name), nil, nil
 	if _, err := os.Stat(name); err == nil {
 		name, _ = filepath.Abs(name) // Stat has found the working directory.
 	} else if !IsAbsolutePath(name) {
 		name = joinPath(c.directory, name)
-		if _, err := os.Stat(name); err != nil {
+		if _, err := os.Stat(name); err != nil && shownContent == nil {
 			return
+		}
+	}
+	prefixMaps, content := c.listPrefixMaps(), shownContent
+	if content == nil && c.stagesInputs {
+		content, _ = os.ReadFile(name) // The nodes report a breakpoint without a digest.
+	}
+	if c.stagesInputs {
+		if breakpoint.Source = (&pb.SourceIdentity{PrefixMaps: prefixMaps}); content != nil {
+			breakpoint.Source.Digest = new(sha256.Sum256(content))[:]
 		}
 	}
 	if realPath, err := filepath.EvalSymlinks(name); err == nil {
@@ -63,7 +78,7 @@ func (c *Checkout) SetNativeFile(breakpoint *pb.Breakpoint, name string) {
 			breakpoint.FileAliases = append(breakpoint.FileAliases, suffix)
 		}
 	}
-	breakpoint.FileAliases = append(breakpoint.FileAliases, c.applyPrefixMaps(normalizePath(name), breakpoint.FileAliases)...)
+	breakpoint.FileAliases = append(breakpoint.FileAliases, c.applyPrefixMaps(prefixMaps, normalizePath(name), breakpoint.FileAliases)...)
 	breakpoint.FileAliases = slices.DeleteFunc(breakpoint.FileAliases, func(alias string) bool { return alias == breakpoint.File })
 }
 
@@ -71,6 +86,10 @@ func (c *Checkout) SetNativeFile(breakpoint *pb.Breakpoint, name string) {
 func (s *Session) resolveNativeBreakpoint(breakpoint *pb.Breakpoint) (*pb.Breakpoint, error) {
 	if breakpoint.IsNative = true; !nativeFunctionPattern.MatchString(breakpoint.Function) {
 		breakpoint.Function = strings.TrimPrefix(breakpoint.Function, NativePrefix)
+	}
+	if match := namedLinePattern.FindStringSubmatch(breakpoint.Function); match != nil {
+		line, _ := strconv.Atoi(match[2]) // It has at most 9 digits.
+		breakpoint.Function, breakpoint.File, breakpoint.Line = "", backtrace.TrimWorkDirectory(normalizePath(match[1])), uint32(line)
 	}
 	switch {
 	case s.IsPostMortem():

@@ -17,10 +17,10 @@ func TestAliasesOfANativeFileNameNoOtherFileOfTheCheckout(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o644))
 	}
 	checkout, breakpoint := NewCheckout(&pb.Program{}, directory, true), &pb.Breakpoint{}
-	checkout.SetNativeFile(breakpoint, filepath.Join(directory, "src/util.c"))
+	checkout.SetNativeFile(breakpoint, filepath.Join(directory, "src/util.c"), nil)
 	require.Contains(t, breakpoint.FileAliases, "src/util.c")
 	require.NotContains(t, breakpoint.FileAliases, "util.c")
-	checkout.SetNativeFile(breakpoint, "src/only.c")
+	checkout.SetNativeFile(breakpoint, "src/only.c", nil)
 	require.Contains(t, breakpoint.FileAliases, "only.c")
 }
 

@@ -7,7 +7,9 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
+	"allstop/internal/base/pb"
 	"allstop/internal/exec/backtrace"
 )
 
@@ -18,11 +20,8 @@ var prefixMapPatterns = []*regexp.Regexp{
 	regexp.MustCompile(`--remap-path-prefix[= ]["']?([^="'\n]+)=([^\s"'\\]*)`),
 }
 
-// prefixMap is the argument of one such flag.
-type prefixMap struct{ old, replacement string }
-
 // listPrefixMaps returns those of the build's program, and of the files in which generators record the commands of a build directory.
-func (c *Checkout) listPrefixMaps() (found []prefixMap) {
+func (c *Checkout) listPrefixMaps() (found []*pb.PrefixMap) {
 	var texts [][]byte
 	for _, module := range c.modules {
 		texts = append(texts, module.Source)
@@ -34,7 +33,10 @@ func (c *Checkout) listPrefixMaps() (found []prefixMap) {
 	for _, text := range texts {
 		for _, pattern := range prefixMapPatterns {
 			for _, match := range pattern.FindAllSubmatch(text, -1) {
-				if added := (prefixMap{strings.ReplaceAll(string(match[1]), "$ ", " "), string(match[2])}); !slices.Contains(found, added) {
+				added := &pb.PrefixMap{Prefix: strings.ReplaceAll(string(match[1]), "$ ", " "), Replacement: string(match[2])}
+				if utf8.Valid(match[0]) && !slices.ContainsFunc(found, func(known *pb.PrefixMap) bool {
+					return known.Prefix == added.Prefix && known.Replacement == added.Replacement
+				}) {
 					found = append(found, added)
 				}
 			}
@@ -43,8 +45,8 @@ func (c *Checkout) listPrefixMaps() (found []prefixMap) {
 	return found
 }
 
-// applyPrefixMaps returns the absolute names that the prefix maps of the build give to the source at absolutePath, which also has the names aliases.
-func (c *Checkout) applyPrefixMaps(absolutePath string, aliases []string) (mapped []string) {
+// applyPrefixMaps returns the absolute names that prefixMaps give to the source at absolutePath, which also has the names aliases.
+func (c *Checkout) applyPrefixMaps(prefixMaps []*pb.PrefixMap, absolutePath string, aliases []string) (mapped []string) {
 	relativePath, _ := filepath.Rel(c.directory, absolutePath) // After an error it is empty, and has no prefix.
 	names := append([]string{relativePath}, aliases...)
 	for _, alias := range aliases {
@@ -52,10 +54,10 @@ func (c *Checkout) applyPrefixMaps(absolutePath string, aliases []string) (mappe
 			names = append(names, path.Join(backtrace.WorkDirectory, alias))
 		}
 	}
-	for _, flag := range c.listPrefixMaps() {
+	for _, flag := range prefixMaps {
 		for _, name := range names {
-			if rest, hasPrefix := strings.CutPrefix(name, flag.old); hasPrefix && path.IsAbs(flag.replacement+rest) {
-				mapped = append(mapped, path.Clean(flag.replacement+rest))
+			if rest, hasPrefix := strings.CutPrefix(name, flag.Prefix); hasPrefix && path.IsAbs(flag.Replacement+rest) {
+				mapped = append(mapped, path.Clean(flag.Replacement+rest))
 			}
 		}
 	}

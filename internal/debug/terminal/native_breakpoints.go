@@ -15,6 +15,10 @@ import (
 func (s *shell) locateNativeBreakpoint(text string, requested *pb.Breakpoint) bool {
 	location, err := s.parseLocation(text)
 	isNative := err == nil && location.Function == "" && location.File != "" && location.File == s.nativeFrame.File
+	var shownContent []byte
+	if isNative {
+		shownContent = s.nativeFrame.Source
+	}
 	name, isForced := strings.CutPrefix(text, debugger.NativePrefix)
 	if index := strings.LastIndexByte(name, ':'); err != nil && index > 0 {
 		line, err := strconv.ParseUint(name[index+1:], 10, 31)
@@ -23,7 +27,10 @@ func (s *shell) locateNativeBreakpoint(text string, requested *pb.Breakpoint) bo
 	}
 	if isNative {
 		requested.Line = location.Line
-		s.session.NewCheckout("").SetNativeFile(requested, location.File)
+		s.session.NewCheckout("").SetNativeFile(requested, location.File, shownContent)
+		if isForced {
+			requested.Source = nil
+		}
 	} else if debugger.IsNativeFunction(s.session.GetProgram(), text) {
 		requested.IsNative, requested.Function = true, text
 	}

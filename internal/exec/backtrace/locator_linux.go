@@ -174,11 +174,15 @@ func (s *siteSearch) addFunctions() {
 // addLines adds the first statement of the line in each scope that has one. A line without code stands for the next one in its function.
 func (s *siteSearch) addLines() {
 	info := cmp.Or(s.module.getDebugInfo(), &debugInfo{})
-	bestLine, hasFile := math.MaxInt, false
+	bestLine := math.MaxInt
 	for _, compiled := range info.units {
 		unit := newUnitIndex(info, compiled)
 		rows := unit.listFileRows(s.query)
-		hasFile = hasFile || len(rows) > 0
+		for _, row := range slices.CompactFunc(slices.Clone(rows), func(a, b dwarf.LineEntry) bool { return a.File == b.File }) {
+			if name := getSourcePath(unit.entry, row.File); !slices.Contains(s.Files, name) {
+				s.Files = append(s.Files, name)
+			}
+		}
 		rows = slices.DeleteFunc(rows, func(row dwarf.LineEntry) bool { return row.Line < s.query.Line || row.Line > bestLine })
 		slices.SortStableFunc(rows, func(a, b dwarf.LineEntry) int { return a.Line - b.Line })
 		hasSite := map[*scope]bool{}
@@ -204,7 +208,7 @@ func (s *siteSearch) addLines() {
 			s.addSite(address, unit, scope, row)
 		}
 	}
-	if hasFile && len(s.Sites) == 0 {
+	if len(s.Files) > 0 && len(s.Sites) == 0 {
 		s.Problem = fmt.Sprintf("%s has code from %s, but none at line %d", s.moduleName, path.Base(s.query.File), s.query.Line)
 	}
 }

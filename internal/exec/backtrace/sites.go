@@ -12,16 +12,18 @@ import (
 
 var operatorPattern = regexp.MustCompile(`\boperator\b`)
 
-// SiteQuery selects code by Symbol, by Function, or by File and Line. The fields other than Symbol are as in pb.Breakpoint.
+// SiteQuery selects code by Symbol, by Function, or by File and Line. The undocumented fields are as in pb.Breakpoint.
 type SiteQuery struct {
 	// Symbol selects the first instruction of the function with exactly this name in the symbol table.
 	Symbol      string
 	Function    string
 	File        string
 	FileAliases []string
-	Line        int
-	Condition   string
-	LogMessage  string
+	// ExcludedFiles are elements of SiteList.Files that File does not select after all.
+	ExcludedFiles []string
+	Line          int
+	Condition     string
+	LogMessage    string
 	// SystemCalls replaces all other fields. It selects the amd64 instructions that may make a call with one of these numbers.
 	SystemCalls []uint64
 }
@@ -29,6 +31,8 @@ type SiteQuery struct {
 // SiteList answers a SiteQuery for one module.
 type SiteList struct {
 	Sites []Site
+	// Files has the names under which the module has code from SiteQuery.File.
+	Files []string
 	// Problem explains why sites may be missing although the module has the file or cannot be read.
 	Problem string
 }
@@ -52,6 +56,9 @@ type Site struct {
 
 // matchesFile reports whether q selects the source that debug information calls name, which is clean.
 func (q SiteQuery) matchesFile(name string) bool {
+	if slices.Contains(q.ExcludedFiles, name) {
+		return false
+	}
 	for name = TrimWorkDirectory(name); strings.HasPrefix(name, "../"); {
 		name = name[len("../"):]
 	}

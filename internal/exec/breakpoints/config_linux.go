@@ -13,6 +13,8 @@ type Config struct {
 	Table     *Table
 	Tracer    *tracing.Tracer
 	HandleHit HitHandler
+	// CheckSource is nil if the names in the command's debug information identify their sources.
+	CheckSource SourceCheck
 	// NewLocator returns the locator for steps, which ends with ctx.
 	NewLocator func(ctx context.Context) Locator
 	// NeedsReports reports whether the command has executed a program whose sanitizer goes on after a report. NewReportHit returns the hit

@@ -99,7 +99,8 @@ func (f *Follower) locateSites(m *module, tid int, mapped mappedFile, current *v
 	if m.version == current || m.isLocating {
 		return !m.isLocating
 	}
-	if lists := current.findSiteLists(m.key); lists != nil {
+	lists := current.findSiteLists(m.key)
+	if lists != nil && !f.needsSourceCheck(current, lists) {
 		m.setSites(current, lists)
 		return true
 	}
@@ -119,11 +120,21 @@ func (f *Follower) locateSites(m *module, tid int, mapped mappedFile, current *v
 	go func() {
 		root := f.config.OpenRoot(tid)
 		defer kernel.CloseFiles([]*os.File{file, root})
-		lists, err := current.locator.LocateSites(file, mapped.path, root, queries, func(path string) *os.File { return f.config.OpenMissingFile(f.ctx, path) })
-		if err != nil {
-			current.reportProblem(fmt.Sprintf("cannot read %s: %v", path.Base(mapped.path), err))
-		} else if m.key != (contentKey{}) {
-			current.addSiteLists(m.key, lists)
+		runQueries := func() []backtrace.SiteList {
+			lists, err := current.locator.LocateSites(file, mapped.path, root, queries, func(path string) *os.File { return f.config.OpenMissingFile(f.ctx, path) })
+			if err != nil {
+				current.reportProblem(fmt.Sprintf("cannot read %s: %v", path.Base(mapped.path), err))
+				return nil
+			}
+			return lists
+		}
+		if lists == nil {
+			if lists = runQueries(); lists != nil && m.key != (contentKey{}) {
+				current.addSiteLists(m.key, lists)
+			}
+		}
+		if f.excludeOtherSources(current, mapped.path, lists, queries) {
+			lists = runQueries()
 		}
 		f.config.Tracer.SubmitOperation(func() { m.setSites(current, lists) })
 	}()

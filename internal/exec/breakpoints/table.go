@@ -23,6 +23,10 @@ const maxProblemCount = 3
 // returns. ctx ends with the command. hit has neither an id nor a thread.
 type HitHandler func(ctx context.Context, hit *pb.Hit)
 
+// SourceCheck returns nil if source is what the program or library at module was compiled from as file, and otherwise the
+// reason for the user. It may block until ctx ends.
+type SourceCheck func(ctx context.Context, source *pb.SourceIdentity, module, file string) error
+
 // Locator runs backtrace.Locator in another process. It is safe for concurrent use.
 type Locator interface {
 	LocateSites(file *os.File, filePath string, root *os.File, queries []backtrace.SiteQuery, openMissingFile func(path string) *os.File) ([]backtrace.SiteList, error)

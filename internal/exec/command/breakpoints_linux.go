@@ -25,6 +25,7 @@ func newTreeBreakpoints(process Process) treeBreakpoints {
 	overlay, observer := process.Overlay, process.Observer
 	return treeBreakpoints{config: breakpoints.Config{
 		Table: process.breakpoints, HandleHit: process.HandleHit, NewLocator: process.newLocator, ReportsAllCrashes: process.ReportsAllCrashes,
+		CheckSource: process.CheckSource,
 		OpenRoot: func(tid int) (root *os.File) {
 			// In an overlay, the kernel would cache the result of a lookup that no Observer has prepared. After an error, root is nil.
 			if overlay == nil {

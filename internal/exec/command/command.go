@@ -63,6 +63,8 @@ type Process struct {
 	HandlePrepared func()
 	// HandleHit, unless nil, makes the command stop at the native breakpoints of its group, and at its crashes.
 	HandleHit breakpoints.HitHandler
+	// CheckSource is as in breakpoints.Config.
+	CheckSource breakpoints.SourceCheck
 	// WorkPath is where the process starts: an absolute path, or one relative to the command's working directory.
 	WorkPath string
 	// Overlay, unless nil, adds directories to the sandbox. Observer, unless nil, gets each path that the command uses.
@@ -269,7 +271,7 @@ func (c *Command) markStarted(process *Process) error {
 	}
 	c.isStarted, c.process = true, *process
 	// These functions refer to the build, and would keep it in memory while a failed command is retained.
-	c.process.HandleHit = nil
+	c.process.HandleHit, c.process.CheckSource = nil, nil
 	c.process.HandlePrepared, c.process.HandleRefusal = nil, nil
 	return nil
 }

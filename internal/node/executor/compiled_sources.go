@@ -11,6 +11,8 @@ import (
 	"weak"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/ids"
@@ -67,6 +69,18 @@ func (t sourceTracer) traceSource(ctx context.Context, file string, modules []st
 
 // findAncestorInput returns the artifact that the commands behind files had as their input name, or nil if none had such an input.
 func (e *Executor) findAncestorInput(ctx context.Context, files []*pb.CommandFile, name string) (found *pb.ArtifactRef, _ error) {
+	inputs, err := e.listAncestorInputs(ctx, files, name)
+	for _, input := range inputs {
+		if input.Artifact.Kind != pb.ArtifactKind_ARTIFACT_KIND_UNSPECIFIED || found != nil && !bytes.Equal(found.Digest, input.Artifact.Digest) {
+			return nil, errAmbiguousSource
+		}
+		found = input.Artifact
+	}
+	return found, err
+}
+
+// listAncestorInputs returns the inputs of the commands behind files that are or contain name.
+func (e *Executor) listAncestorInputs(ctx context.Context, files []*pb.CommandFile, name string) (found []*pb.CommandFile, _ error) {
 	for isVisited := map[string]bool{}; len(files) > 0; {
 		var outputs []*pb.ArtifactRef
 		for _, file := range files {
@@ -79,13 +93,12 @@ func (e *Executor) findAncestorInput(ctx context.Context, files []*pb.CommandFil
 			return nil, err
 		}
 		for _, input := range inputs {
-			switch {
-			case !filetree.IsWithin(name, input.Path):
+			if filetree.IsWithin(name, input.Path) {
+				found = append(found, input)
+			}
+			// A directory can also hold objects that earlier commands have compiled.
+			if input.Path != name {
 				files = append(files, input)
-			case input.Artifact.Kind != pb.ArtifactKind_ARTIFACT_KIND_UNSPECIFIED || found != nil && !bytes.Equal(found.Digest, input.Artifact.Digest):
-				return nil, errAmbiguousSource
-			default:
-				found = input.Artifact
 			}
 		}
 	}
@@ -101,7 +114,7 @@ func (e *Executor) listProducerInputs(ctx context.Context, outputs []*pb.Artifac
 	var mutex sync.Mutex
 	err = forEachInParallel(ctx, outputs, func(ctx context.Context, output *pb.ArtifactRef) error {
 		response, err := e.fetchProducerInputs(ctx, output)
-		if output.HasChangedInputs && slices.ContainsFunc(response.GetInputs(), func(input *pb.CommandFile) bool { return input.Path == sourceName }) {
+		if output.HasChangedInputs && slices.ContainsFunc(response.GetInputs(), func(input *pb.CommandFile) bool { return filetree.IsWithin(sourceName, input.Path) }) {
 			return errAmbiguousSource
 		}
 		mutex.Lock()
@@ -123,7 +136,9 @@ func (e *Executor) fetchProducerInputs(ctx context.Context, output *pb.ArtifactR
 	response, err := transport.CallNode(ctx, e.Shared.Peers, owner.Name, func(ctx context.Context, connection grpc.ClientConnInterface) (*pb.ListInputsResponse, error) {
 		return pb.NewLineageServiceClient(connection).ListInputs(ctx, &pb.ListInputsRequest{Build: e.Build, Artifact: output})
 	})
-	if err == nil {
+	if status.Code(err) == codes.NotFound {
+		return nil, errors.New("the program or a part of it has been synced, which discards the record of its inputs")
+	} else if err == nil {
 		e.producerInputs.Store(getLineageKey(output), response)
 	}
 	return response, err

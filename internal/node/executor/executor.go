@@ -66,6 +66,8 @@ type Executor struct {
 	Config
 	staging       stagingQueue
 	regenerations singleflight.Group
+	// memberDigests caches the results of readInputDigest, by the digest of the directory and the name in it.
+	memberDigests sync.Map
 	// producerInputs caches the answers of LineageService, by getLineageKey.
 	producerInputs sync.Map
 	views          *fileview.Store

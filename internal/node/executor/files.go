@@ -54,7 +54,7 @@ var errOutputMissing = errors.New("the output does not exist")
 
 // storeOutputs treats an invalid output of a failed command as missing, because the failure is the cause to report.
 func (e *Executor) storeOutputs(job *Job, process *command.Command, result *pb.CommandResult) error {
-	hasChanges := hasChangedInputs(job.Request, process.GetDirectory())
+	hasChanges := hasChangedInputs(job.Request, process.GetDirectory()) || countMembers(job.Request, process.GetDirectory(), true) < job.memberCount
 	for _, path := range job.Request.Outputs {
 		ref, err := e.storeOutput(process, path)
 		if errors.Is(err, errOutputMissing) || err != nil && result.ExitCode != 0 && !isInfrastructureError(err) {
@@ -78,6 +78,27 @@ func hasChangedInputs(request *pb.CommandRequest, directory string) bool {
 		info, err := os.Lstat(filepath.Join(directory, input.Path))
 		return err != nil || !command.IsUnchangedInput(info, input.Artifact.Size)
 	})
+}
+
+// countMembers returns the number of regular files in the directory inputs of request. With isUnchangedOnly, those that its command has written do not count.
+func countMembers(request *pb.CommandRequest, directory string, isUnchangedOnly bool) (count int) {
+	for _, input := range request.Inputs {
+		if input.Artifact.Kind != pb.ArtifactKind_ARTIFACT_KIND_DIRECTORY {
+			continue
+		}
+		// A file that cannot be read does not count, so the function returns no error.
+		_ = filepath.WalkDir(filepath.Join(directory, input.Path), func(_ string, entry fs.DirEntry, err error) error {
+			if err != nil || !entry.Type().IsRegular() {
+				return nil
+			} else if !isUnchangedOnly {
+				count++
+			} else if info, err := entry.Info(); err == nil && command.IsUnchangedInput(info, info.Size()) {
+				count++
+			}
+			return nil
+		})
+	}
+	return count
 }
 
 // setOrigin makes the output ref name the lineage record of the job. The hash covers the origins of the

@@ -47,6 +47,8 @@ type Job struct {
 	admitted chan struct{}
 	// regeneratedArtifact is nil unless the job is a regeneration.
 	regeneratedArtifact *pb.ArtifactRef
+	// memberCount is what countMembers returned before the command started.
+	memberCount int
 	// commandHash is 0 until the job has an output.
 	commandHash uint64
 	// tree is nil unless Request has a view. lostPaths are its files that an earlier attempt found lost.
@@ -195,6 +197,7 @@ func (e *Executor) executeInSlot(ctx context.Context, job *Job) (result *pb.Comm
 		if err := e.copyInputs(ctx, job.Request, process.GetDirectory()); err != nil {
 			return nil, err
 		}
+		job.memberCount = countMembers(job.Request, process.GetDirectory(), false)
 	}
 	result = &pb.CommandResult{Node: e.Node.Peer.Name, MemoryLimitMib: memoryMiB, RunReason: job.runReason}
 	description := command.Process{Argv: job.Request.Argv, Env: job.Request.Env, WorkPath: job.Request.Cwd, MemoryLimit: int64(memoryMiB) << 20}

@@ -71,6 +71,9 @@ func (e *Executor) startSession(ctx context.Context, job *Job, process *command.
 	if job.userRun != nil {
 		return job.userRun.startSession(ctx, process, description)
 	}
+	if job.tree == nil {
+		description.CheckSource = sourceChecker{e, job.Request.Inputs, process.GetDirectory()}.checkSource
+	}
 	if job.tree == nil && !job.action.IsCacheable() {
 		return nil, nil
 	}
