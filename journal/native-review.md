@@ -10,7 +10,7 @@
 | A logpoint printed the bytes after a `char` array without a terminator | | Fixed | the same |
 | `break strcmp` missed all 100 calls, without a notice | It is an indirect function | Fixed: each function whose address the resolver takes is a site, and the library's own pointer selects one. Without that, `strcspn` hit twice | `TestIndirectFunctionHitsInItsImplementation` |
 | A failover lost one of 3,000 messages of a logpoint on the client, in 3 of 3 runs | The new coordinator answered the client before the session had reconnected | Fixed | `TestMessagesOfLogpointsOnTheClientSurviveAFailover` |
-| [native-5](bugs/native-5.md), [crashes-2](bugs/crashes-2.md) | | Open | |
+| [native-5](bugs/native-5.md), [crashes-2](bugs/crashes-2.md) | | Open then; see their files | |
 
 **Rule** A local process waits at a logpoint until the session has confirmed the message, or has ended. That costs one more round trip for each message.
 Waiting only for a connected session would still lose what its stream had queued, and the build's log is no place for text that only one machine can read.
