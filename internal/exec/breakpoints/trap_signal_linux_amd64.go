@@ -77,13 +77,31 @@ func (x *actionTransfer) exchangeContext(t *thread) {
 	x.isRunning = !x.isRunning
 }
 
+// writeSystemCall returns the address of an instruction in the padding of the vDSO that makes a system call.
+func (p *process) writeSystemCall() uint64 {
+	address := p.stepAddress - uint64(len(backtrace.SystemCallCode))
+	_ = p.writeMemory(address, []byte(backtrace.SystemCallCode)) // The process may have been killed.
+	return address
+}
+
+// LocateSystemCall implements tracing.Follower.
+func (f *Follower) LocateSystemCall(tid int, ownAddress uint64) uint64 {
+	switch t := f.threads[tid]; {
+	case !f.IsFollowing(tid) || !t.process.hasTraps():
+		return ownAddress
+	case t.passedTrap != 0, t.slotPass.slotAddress != 0, t.trapSignal.transfer != nil:
+		return 0
+	default:
+		return t.process.writeSystemCall()
+	}
+}
+
 // beginTransfer makes t restore the action if it has reset that, and otherwise read it.
 func (t *thread) beginTransfer() {
 	p, x := t.process, &actionTransfer{mask: ^uint64(0), action: t.process.trapSignal.action}
 	r := &x.registers
 	_ = unix.PtraceGetRegs(t.tid, r) // The thread may have been killed, also before the next call.
-	r.Rip = p.stepAddress - uint64(len(backtrace.SystemCallCode))
-	_ = p.writeMemory(r.Rip, []byte(backtrace.SystemCallCode))
+	r.Rip = p.writeSystemCall()
 	r.Orig_rax, r.Rax, r.Rdi, r.Rsi, r.Rdx, r.R10 = ^uint64(0), unix.SYS_RT_SIGACTION, uint64(unix.SIGTRAP), 0, r.Rsp, kernel.SignalCount/8
 	if t.trapSignal.hasResetAction {
 		r.Rsi, r.Rdx = r.Rdx, r.Rsi

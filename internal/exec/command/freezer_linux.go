@@ -60,7 +60,11 @@ func isRunnable(tid int) bool {
 	return letter == 'R'
 }
 
-func (f *cgroupFreezer) thawProcesses(*tracing.Tracer) error {
+// thawProcesses first gives each traced thread a ptrace stop, at which the tracer resumes the call that the freeze has interrupted.
+func (f *cgroupFreezer) thawProcesses(t *tracing.Tracer) error {
+	if tids, err := kernel.ReadIntegers(f.cgroup.GetFilePath("cgroup.threads")); err == nil && f.isRequested {
+		t.InterruptTracedThreads(tids)
+	}
 	f.isRequested = false
 	return f.cgroup.WriteFile("cgroup.freeze", "0")
 }

@@ -11,11 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 // pipeWriteProgram prints the result of one write to a pipe and the checksum of the reader, which sends a signal after each read.
-// Its argument is the case: the signal is ignored for "write", "writev" and "sendmsg", and caught for "caught". For "closed" the reader exits early.
+// Its argument is the case: the signal is ignored for "write", "writev", "send" and "sendmsg", and caught for "caught". For "closed" the reader exits early.
 const pipeWriteProgram = `#define _GNU_SOURCE
 #include <signal.h>
 #include <stdio.h>
@@ -29,7 +28,7 @@ void handle_signal(int number) {}
 int main(int count, char **arguments) {
     char *name = count > 1 ? arguments[1] : "write";
     int ends[2], is_complete = name[0] != 'c';
-    if (strcmp(name, "sendmsg") ? pipe(ends) : socketpair(AF_UNIX, SOCK_STREAM, 0, ends)) return 1;
+    if (strncmp(name, "send", 4) ? pipe(ends) : socketpair(AF_UNIX, SOCK_STREAM, 0, ends)) return 1;
     for (unsigned index = 0; index < sizeof buffer; index++) buffer[index] = index * 2654435761u >> 24;
     signal(SIGPIPE, SIG_IGN);
     if (!strcmp(name, "caught")) signal(SIGWINCH, handle_signal);
@@ -47,6 +46,7 @@ int main(int count, char **arguments) {
     struct msghdr message = {.msg_iov = vector, .msg_iovlen = 4};
     ssize_t size = !strcmp(name, "writev")    ? writev(ends[1], vector, 4)
                    : !strcmp(name, "sendmsg") ? sendmsg(ends[1], &message, 0)
+                   : !strcmp(name, "send")    ? send(ends[1], buffer, sizeof buffer, 0)
                                               : write(ends[1], buffer, sizeof buffer);
     close(ends[1]);
     while (wait(0) > 0) {}
@@ -161,12 +161,10 @@ func TestWriteOfAWatchedCommandEndsAsWithoutATracer(t *testing.T) {
 	t.Parallel()
 	skipWithoutWriteContinuations(t)
 	program := compileProgram(t, pipeWriteProgram)
-	for _, name := range []string{"write", "writev", "caught", "closed"} {
+	for _, name := range []string{"write", "writev", "send", "sendmsg", "caught", "closed"} {
 		expected, actual := runWatchedAndDirectly(t, program, name)
 		require.Equal(t, expected, actual, name)
 	}
-	expected, actual := runWatchedAndDirectly(t, program, "sendmsg")
-	t.Run("sendmsg", func(t *testing.T) { knownbug.AllowFailure(t, "K13", expected, actual) })
 }
 
 func TestStartOfTracingInterruptsNoCall(t *testing.T) {

@@ -28,6 +28,9 @@ type Follower interface {
 	PrepareResume(stop Stop, isDetaching bool) Resumption
 	// RestoreRegisters precedes a read of the registers of tid, whose stop HandleStop may not have seen yet.
 	RestoreRegisters(tid int)
+	// LocateSystemCall returns the address of an instruction with which the stopped thread tid can make a system call without
+	// reaching a trap, or 0 if it may make none now. ownAddress is that of the call that it has just made.
+	LocateSystemCall(tid int, ownAddress uint64) uint64
 	// ExcludeThread reports a thread that has been seized only in order to stop it.
 	ExcludeThread(tid int)
 	// ForgetThread reports a thread that has exited or been detached.
@@ -40,13 +43,14 @@ type Follower interface {
 // absentFollower is the Follower of a tracer before SetFollower.
 type absentFollower struct{}
 
-func (absentFollower) HandleStop(Stop) bool                { return false }
-func (absentFollower) PrepareResume(Stop, bool) Resumption { return ResumeUnfollowed }
-func (absentFollower) RestoreRegisters(int)                {}
-func (absentFollower) ExcludeThread(int)                   {}
-func (absentFollower) ForgetThread(int)                    {}
-func (absentFollower) IsFollowing(int) bool                { return false }
-func (absentFollower) Close()                              {}
+func (absentFollower) HandleStop(Stop) bool                             { return false }
+func (absentFollower) PrepareResume(Stop, bool) Resumption              { return ResumeUnfollowed }
+func (absentFollower) RestoreRegisters(int)                             {}
+func (absentFollower) LocateSystemCall(_ int, ownAddress uint64) uint64 { return ownAddress }
+func (absentFollower) ExcludeThread(int)                                {}
+func (absentFollower) ForgetThread(int)                                 {}
+func (absentFollower) IsFollowing(int) bool                             { return false }
+func (absentFollower) Close()                                           {}
 
 // IsGroupStop reports whether a signal such as SIGSTOP has stopped the whole process.
 func (s Stop) IsGroupStop() bool {
@@ -81,7 +85,7 @@ func (t *Tracer) resumeThreadLocked(stop Stop) bool {
 		request = unix.PTRACE_LISTEN
 	case resumption == ResumeOneInstruction:
 		request = unix.PTRACE_SINGLESTEP
-	case resumption == ResumeUntilSystemCall, t.watch.stopsAtSystemCalls(stop.TID):
+	case t.follower.IsFollowing(stop.TID) && t.writes.beginContinuation(stop, t.follower), resumption == ResumeUntilSystemCall, t.watch.stopsAtSystemCalls(stop.TID):
 		request = unix.PTRACE_SYSCALL
 	}
 	_ = CallPtrace(request, stop.TID, stop.GetPendingSignal()) // This fails if the thread has been killed.

@@ -207,7 +207,7 @@ func (t *Tracer) recordEvent(stop Stop) {
 	defer t.mutex.Unlock()
 	t.stops = slices.DeleteFunc(t.stops, func(earlier Stop) bool { return earlier.TID == stop.TID })
 	delete(t.exitingTIDs, stop.TID)
-	if t.writes.handleStop(stop, t.mayContinueWriteLocked(stop.TID)) {
+	if t.writes.handleStop(stop, t.holdCount == 0 && !t.detachingTIDs[stop.TID]) {
 		_ = CallPtrace(unix.PTRACE_SYSCALL, stop.TID, 0) // This fails if the thread has been killed.
 		return
 	}
@@ -232,11 +232,6 @@ func (t *Tracer) recordEvent(stop Stop) {
 	default:
 		t.stops = append(t.stops, stop)
 	}
-}
-
-// mayContinueWriteLocked is false if anything waits for a stop of tid, or decides how it runs.
-func (t *Tracer) mayContinueWriteLocked(tid int) bool {
-	return t.watch != nil && tid != t.watch.LauncherTID && t.holdCount == 0 && !t.detachingTIDs[tid] && !t.follower.IsFollowing(tid)
 }
 
 // reportEventLocked calls Watch.HandleEvent.
@@ -280,7 +275,8 @@ func (t *Tracer) endStops() {
 // receives its pending signal, or stays in its group stop.
 func (t *Tracer) endStopLocked(stop Stop) {
 	request := unix.PTRACE_CONT
-	if t.mayContinueWriteLocked(stop.TID) && t.writes.beginContinuation(stop) || t.watch.stopsAtSystemCalls(stop.TID) {
+	staysTraced := t.watch != nil && stop.TID != t.watch.LauncherTID && !t.detachingTIDs[stop.TID]
+	if staysTraced && t.writes.beginContinuation(stop, t.follower) || t.watch.stopsAtSystemCalls(stop.TID) {
 		request = unix.PTRACE_SYSCALL
 	}
 	isGroupStop := stop.IsGroupStop()
@@ -313,6 +309,15 @@ func (t *Tracer) ReleaseStops() <-chan struct{} {
 		return nil
 	}
 	return t.submitOperationLocked(t.endStops)
+}
+
+// InterruptTracedThreads requests a ptrace stop of those of tids that t traces, and waits until it has.
+func (t *Tracer) InterruptTracedThreads(tids []int) {
+	<-t.SubmitOperation(func() {
+		for _, tid := range tids {
+			_ = unix.PtraceInterrupt(tid) // This fails for any other thread.
+		}
+	})
 }
 
 // InterruptThreads requests a ptrace stop of each of tids. The caller must repeat it for a thread that is still
