@@ -209,3 +209,4 @@ These describe designs that have been replaced. Their measurements explain why.
 | [compiler-launchers](compiler-launchers.md) | Observing compilations behind `ccache`, `distcc` and `sccache` |
 | [rebuild-rules](rebuild-rules.md) | Two rules for rebuilds |
 | [thread-states](thread-states.md) | Explicit states of a thread |
+| [zone-loss-on-machines](zone-loss-on-machines.md) | The loss of a zone on separate machines, and stops there beside the release |
