@@ -215,13 +215,19 @@ func (p *Pool) newDaemon(role, name string, flags []string) *Daemon {
 	return d
 }
 
+// NewDaemonAttributes returns the attributes of a daemon that ends with the test process. It has its own session, as under a
+// service manager: Linux divides the CPUs equally among sessions, so in that of go test it would starve beside other clusters.
+func NewDaemonAttributes() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
+}
+
 // StartProcess starts the daemon with its own flags and extraFlags.
 func (d *Daemon) StartProcess(extraFlags ...string) {
 	log, err := os.OpenFile(d.logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	require.NoError(d.t, err)
 	defer log.Close()
 	d.command = d.networkHost.WrapCommand(exec.Command(binary, slices.Concat(d.arguments, extraFlags)...))
-	d.command.Stdout, d.command.Stderr, d.command.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	d.command.Stdout, d.command.Stderr, d.command.SysProcAttr = log, log, NewDaemonAttributes()
 	require.NoError(d.t, d.command.Start())
 }
 

@@ -275,7 +275,7 @@ func (d *daemon) startProcess(flags ...string) {
 	d.command = exec.Command(d.binary, d.role, "--listen", d.address, "--metrics", d.metricsAddress, "--controllers", controllers,
 		"--credentials", p.getCredentialsPath(d.role, d.name), "--data-directory", d.getDataPath())
 	d.command.Args = append(append(d.command.Args, d.flags...), flags...)
-	d.command.Stdout, d.command.Stderr, d.command.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	d.command.Stdout, d.command.Stderr, d.command.SysProcAttr = log, log, harness.NewDaemonAttributes()
 	require.NoError(p.t, d.command.Start())
 }
 

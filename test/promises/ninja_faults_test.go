@@ -86,6 +86,8 @@ func TestStoppedBuildDoesNotResumeWhenItsClientLosesThePool(t *testing.T) {
 	pauseWhen(t, p.cluster, running.build, func(dapclient.Snapshot) bool { return true })
 	require.NoError(t, os.WriteFile(p.getPath("release"), nil, 0o644))
 	p.cluster.KillMember(running.coordinator)
-	require.Error(t, running.Wait())
+	time.Sleep(40 * time.Second) // The client of a running build would have begun to finish alone.
+	harness.SignalProcess(t, running.Process, syscall.SIGINT)
+	require.EqualError(t, running.Wait(), "exit status 130")
 	require.Equal(t, "first\n", harness.ReadFile(t, p.getPath("starts")))
 }
