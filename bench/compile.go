@@ -82,7 +82,7 @@ func (r *compileRun) measureProject(ctx context.Context, p *project) error {
 	var session sync.WaitGroup
 	sessionCtx, endSession := context.WithCancel(ctx)
 	if r.hasDebuggers {
-		session.Go(func() { r.debugProject(sessionCtx, p) })
+		session.Go(func() { r.debugBuild(sessionCtx, p.getBuildDirectory()) })
 	}
 	digest, err := r.buildProject(ctx, p, "allstop, cold", r.newAllstopCommand(ctx, p))
 	endSession()
@@ -155,14 +155,14 @@ func (r *compileRun) buildProject(ctx context.Context, p *project, label string,
 	return digest, err
 }
 
-// debugProject attaches to the build of p, and pauses it at intervals until ctx ends.
-func (r *compileRun) debugProject(ctx context.Context, p *project) {
-	s := &poolSession{poolRun: r.poolRun}
+// debugBuild attaches to the build whose name ends with nameSuffix, and pauses it at intervals until ctx ends.
+func (r *poolRun) debugBuild(ctx context.Context, nameSuffix string) {
+	s := &poolSession{poolRun: r}
 	for s.build == "" {
 		if !wakeup.SleepFor(ctx, buildPollInterval) {
 			return
 		}
-		s.build = r.findRunningBuild(ctx, p)
+		s.build = r.findRunningBuild(ctx, nameSuffix)
 	}
 	var err error
 	if s.client, err = dapclient.StartClient(r.env.newCommand(ctx, "dap")); err == nil {
@@ -181,11 +181,11 @@ func (r *compileRun) debugProject(ctx context.Context, p *project) {
 	}
 }
 
-// findRunningBuild returns "" unless the pool lists a build of p that has not ended.
-func (r *compileRun) findRunningBuild(ctx context.Context, p *project) string {
+// findRunningBuild returns "" unless the pool lists a build with nameSuffix that has not ended.
+func (r *poolRun) findRunningBuild(ctx context.Context, nameSuffix string) string {
 	builds, _ := r.env.listBuilds(ctx)
 	index := slices.IndexFunc(builds, func(build buildStatus) bool {
-		return strings.HasSuffix(build.Name, p.getBuildDirectory()) && build.isActive()
+		return strings.HasSuffix(build.Name, nameSuffix) && build.isActive()
 	})
 	if index < 0 {
 		return ""

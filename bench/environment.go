@@ -26,6 +26,7 @@ type environment struct {
 	binary, configPath             string
 	nodeCount, slots, maxNodeCount int
 	quota                          cpuQuota
+	link                           longLink
 	// directory holds the workspace and, if the benchmark made them, the binary and the cluster.
 	directory, clusterDirectory string
 }
@@ -42,12 +43,16 @@ func defineEnvironment(flags *flag.FlagSet) *environment {
 	flags.IntVar(&env.maxNodeCount, "max-nodes", 300, "the most nodes that one build spreads over")
 	flags.IntVar(&env.quota.percent, "node-cpu-percent", 0, "the share of one core to which a cgroup limits each node of the local cluster (default: no limit)")
 	flags.StringVar(&env.quota.parent, "cgroup", "/sys/fs/cgroup/cpu", "the writable cgroup with the cpu controller under which --node-cpu-percent creates its own")
+	env.link.defineFlags(flags)
 	return env
 }
 
 func (e *environment) openEnvironment(ctx context.Context) (err error) {
-	if e.quota.percent > 0 && e.configPath != "" {
-		return errors.New("--node-cpu-percent applies to a local cluster, expected no --config")
+	if (e.quota.percent > 0 || e.link.roundTrip > 0) && e.configPath != "" {
+		return errors.New("--node-cpu-percent and --round-trip apply to a local cluster, expected no --config")
+	}
+	if err := e.link.openLink(); err != nil {
+		return err
 	}
 	if e.directory, err = os.MkdirTemp("", "allstop-bench-"); err != nil {
 		return err
@@ -91,6 +96,7 @@ func (e *environment) stopCluster(ctx context.Context) error {
 }
 
 func (e *environment) close() {
+	defer e.link.close()
 	if e.clusterDirectory != "" {
 		if err := e.stopCluster(context.Background()); err != nil {
 			fmt.Fprintln(os.Stderr, "bench:", err)
@@ -108,7 +114,12 @@ func (e *environment) getProgramPath(name string) string {
 }
 
 func (e *environment) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, e.binary, arguments...)
+	end := e.link.client
+	if arguments[0] == "cluster" {
+		end = e.link.pool
+	}
+	argv := end.wrapCommand(append([]string{e.binary}, arguments...))
+	command := exec.CommandContext(ctx, argv[0], argv[1:]...)
 	command.Env = append(os.Environ(), "ALLSTOP_CONFIG="+e.configPath)
 	// An interrupted run kills its build.
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }

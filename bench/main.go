@@ -40,6 +40,8 @@ var scenarios = map[string]scenario{
 	"artifacts":   defineArtifacts,
 	"replay":      defineReplay,
 	"memory":      defineMemory,
+	"distance":    defineDistance,
+	"large":       defineLarge,
 }
 
 func main() {

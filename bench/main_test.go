@@ -35,6 +35,8 @@ func TestScenariosRunAgainstExistingCluster(t *testing.T) {
 		"spawns":      "--threads 10 --ended 1 --stops 2",
 		"makespan":    "--jobs 6 --depth 2 --time-percent 0 --repeats 1",
 		"compile":     "--builds 2 --files 4 --libraries 2 --seed 1 --edits 1 --warm --ninja --debug --stop-interval 200ms",
+		"distance":    "--threads 5 --repeats 1 --interval-ms 10",
+		"large":       "--commands 12 --library-size 4 --command-ms 10 --headers 3 --debug --stop-interval 200ms",
 		"artifacts":   "--count 2 --large-size 2000000 --shared-size 1000 --readers 3",
 	} {
 		t.Run(name, func(t *testing.T) {

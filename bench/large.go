@@ -1,0 +1,168 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"allstop/internal/base/wakeup"
+	"allstop/test/dapclient"
+)
+
+const (
+	usageInterval = 200 * time.Millisecond
+	// clockTick is the unit of the times in /proc/PID/stat.
+	clockTick = 10 * time.Millisecond
+)
+
+// largeRun builds a largeProject, for target 22.
+type largeRun struct {
+	*poolRun
+	project     largeProject
+	hasDebugger bool
+}
+
+func defineLarge(flags *flag.FlagSet) func(context.Context, *environment) error {
+	setDefaults(flags, map[string]string{"nodes": "52", "slots": "125"})
+	run := &largeRun{poolRun: &poolRun{operationTimeout: 30 * time.Second}}
+	p := &run.project
+	forms := flags.String("forms", "ninja,starlark", "the forms in which the graph is built, one after the other")
+	flags.IntVar(&p.commandCount, "commands", 65000, "commands of the build; as many run at once as the nodes have slots")
+	flags.IntVar(&p.librarySize, "library-size", 100, "commands of a library, with its link")
+	flags.IntVar(&p.includeCount, "headers", 50, "headers that a compilation reads")
+	flags.IntVar(&p.medianMs, "command-ms", 10000, "the median duration of a compilation")
+	flags.BoolVar(&p.isBusy, "busy", false, "compute for about that long instead of sleeping, which needs a core for each slot")
+	flags.BoolVar(&run.hasDebugger, "debug", false, "attach a session, which pauses the build and lists its stacks")
+	flags.DurationVar(&run.stopInterval, "stop-interval", 2*time.Second, "the mean time for which the session lets the build run")
+	flags.IntVar(&run.stackCount, "stacks", 50, "threads whose stacks the session requests at each stop")
+	flags.DurationVar(&run.timeout, "timeout", 15*time.Minute, "the time after which a build fails")
+	return func(ctx context.Context, env *environment) error {
+		if p.includeCount > largeHeaderCount/2 {
+			return fmt.Errorf("--headers is %d, expected at most %d", p.includeCount, largeHeaderCount/2)
+		}
+		run.env, p.directory = env, filepath.Join(env.directory, "large")
+		if err := p.generateFiles(rand.Uint64()); err != nil {
+			return err
+		}
+		for form := range strings.SplitSeq(*forms, ",") {
+			if err := run.measureForm(ctx, form); err != nil {
+				return fmt.Errorf("%s: %w", form, err)
+			}
+		}
+		return nil
+	}
+}
+
+func (r *largeRun) measureForm(ctx context.Context, form string) error {
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	p, buildDirectory := &r.project, filepath.Join(r.project.directory, "build")
+	slotCount, err := r.env.countSlots(ctx)
+	if err != nil {
+		return err
+	}
+	var sum string
+	var elapsed time.Duration
+	switch form {
+	case "ninja":
+		if _, elapsed, err = r.runBuild(ctx, buildDirectory, "ninja", "-C", buildDirectory, "--quiet", "--workspace", p.directory); err == nil {
+			content, readErr := os.ReadFile(filepath.Join(buildDirectory, "sum"))
+			// The outputs would otherwise join the workspace of the build program.
+			sum, err = strings.TrimSpace(string(content)), errors.Join(readErr, os.RemoveAll(buildDirectory))
+		}
+	case "starlark":
+		var output []byte
+		var build dapclient.Build
+		params := parameters{"libraries": p.countLibraries(), "units": p.librarySize - 1}
+		if output, elapsed, err = r.runBuild(ctx, largeProgram, listRunArguments(filepath.Join(p.directory, largeProgram), params, r.env.maxNodeCount)...); err == nil {
+			err = json.Unmarshal(output, &build)
+			sum = string(build.Result)
+		}
+	default:
+		return errors.New("--forms has an unknown form, expected ninja or starlark")
+	}
+	if expected := strconv.FormatUint(p.expectedSum, 10); err != nil || sum != expected {
+		return cmp.Or(err, fmt.Errorf("the sum is %q, expected %s", sum, expected))
+	}
+	bound := max(p.totalDuration/time.Duration(slotCount), p.longestDuration)
+	fmt.Printf("22 %s: %d commands on %d slots in %.1f s = %.2f x max(longest command, total / slots); the sum is right\n",
+		form, p.countLibraries()*p.librarySize+1, slotCount, elapsed.Seconds(), elapsed.Seconds()/bound.Seconds())
+	if r.hasDebugger {
+		return r.figures.printStops()
+	}
+	return nil
+}
+
+// runBuild runs the client with arguments, and prints what it and the members of a local cluster have used.
+func (r *largeRun) runBuild(ctx context.Context, nameSuffix string, arguments ...string) (output []byte, elapsed time.Duration, err error) {
+	pidsByRole := map[string][]int{}
+	if r.env.clusterDirectory != "" {
+		members, err := r.env.listMembers(ctx)
+		if err != nil {
+			return nil, 0, err
+		}
+		for _, member := range members {
+			pidsByRole[string(member.Role)] = append(pidsByRole[string(member.Role)], member.PID)
+		}
+	}
+	var stdout, stderr strings.Builder
+	command := r.env.newCommand(ctx, arguments...)
+	command.Stdout, command.Stderr = &stdout, &stderr
+	r.figures, r.startTime, r.duration = newPoolFigures(), time.Now(), r.timeout
+	if err := command.Start(); err != nil {
+		return nil, 0, err
+	}
+	pidsByRole["client"] = []int{command.Process.Pid}
+	var observers sync.WaitGroup
+	observerCtx, endObservers := context.WithCancel(ctx)
+	for role, pids := range pidsByRole {
+		observers.Go(func() { r.reportUsage(observerCtx, role, pids) })
+	}
+	if r.hasDebugger {
+		observers.Go(func() { r.debugBuild(observerCtx, nameSuffix) })
+	}
+	err = command.Wait()
+	elapsed = time.Since(r.startTime)
+	endObservers()
+	observers.Wait()
+	if _, isExit := errors.AsType[*exec.ExitError](err); isExit {
+		text := stdout.String() + stderr.String()
+		err = fmt.Errorf("after %.1f s: %w\n%s", elapsed.Seconds(), err, text[max(len(text)-2000, 0):])
+	}
+	return []byte(stdout.String()), elapsed, err
+}
+
+// reportUsage samples the processes with pids until ctx ends. Their commands and other children do not count.
+func (r *largeRun) reportUsage(ctx context.Context, role string, pids []int) {
+	startTicks, ticks, maxPageCount := map[int]int{}, map[int]int{}, 0
+	for isRunning := true; isRunning; isRunning = wakeup.SleepFor(ctx, usageInterval) {
+		for _, pid := range pids {
+			stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid)) // A process that has ended keeps its last sample.
+			if fields := strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:])); len(fields) > 21 {
+				parseField := func(index int) int { value, _ := strconv.Atoi(fields[index]); return value }
+				total := parseField(11) + parseField(12)
+				if _, isKnown := startTicks[pid]; !isKnown {
+					startTicks[pid] = total
+				}
+				ticks[pid], maxPageCount = total-startTicks[pid], max(maxPageCount, parseField(21))
+			}
+		}
+	}
+	var cpuTime time.Duration
+	for _, count := range ticks {
+		cpuTime += time.Duration(count) * clockTick
+	}
+	fmt.Printf("22   %-10s %6.2f ms of CPU time for each command; at most %d MiB resident in one process\n",
+		role, cpuTime.Seconds()*1000/float64(r.project.commandCount), maxPageCount*os.Getpagesize()>>20)
+}
