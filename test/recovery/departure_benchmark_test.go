@@ -22,7 +22,7 @@ import (
 )
 
 var (
-	departureNodeCount = flag.Int("departure-nodes", 40, "nodes of BenchmarkDepartures")
+	departureNodeCount = flag.Int("departure-nodes", groupNodeCount, "nodes of BenchmarkDepartures")
 	departureDuration  = flag.Duration("departure-duration", time.Minute, "time for which BenchmarkDepartures starts builds")
 )
 
@@ -65,6 +65,29 @@ func (l *departureLoad) addCount(key string) {
 	l.counts[key]++
 }
 
+func (l *departureLoad) setCount(key string, value float64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.counts[key] = value
+}
+
+func (l *departureLoad) reportCounts() {
+	for key, count := range l.counts {
+		l.b.ReportMetric(count, key)
+	}
+}
+
+// logPartialStop logs the nodes whose threads are not stopped.
+func (l *departureLoad) logPartialStop(snapshot dapclient.Snapshot) {
+	states := map[string]string{}
+	for _, thread := range snapshot.Threads {
+		if thread.State != "stopped" {
+			states[thread.Node] = thread.State
+		}
+	}
+	l.b.Logf("%s: epoch %d of %s is partial: %v", time.Now().Format("15:04:05.000"), snapshot.Epoch, snapshot.Build, states)
+}
+
 // runDebuggedBuild holds each stop for stopDuration, and makes none after endTime.
 func (l *departureLoad) runDebuggedBuild(stopDuration time.Duration, endTime time.Time) {
 	client := l.pool.Client
@@ -78,6 +101,7 @@ func (l *departureLoad) runDebuggedBuild(stopDuration time.Duration, endTime tim
 		snapshot := harness.DecodeJSON[dapclient.Snapshot](l.b, pause.Stdout)
 		if l.addCount("stops"); !snapshot.Complete {
 			l.addCount("partial-stops")
+			l.logPartialStop(snapshot)
 		}
 		time.Sleep(stopDuration)
 		last := client.InspectBuild(build)
@@ -115,10 +139,11 @@ func BenchmarkDepartures(b *testing.B) {
 		name                   string
 		interval, stopDuration time.Duration
 		groupSize              int
-		drains                 bool
+		drains, kills          bool
 	}{
 		{name: "none", interval: time.Second},
 		{name: "SIGTERM every 2 s", interval: 2 * time.Second, groupSize: 1},
+		{name: "SIGKILL every 2 s", interval: 2 * time.Second, groupSize: 1, kills: true},
 		{name: "10% at once", interval: 5 * time.Second, groupSize: *departureNodeCount / 10},
 		{name: "drain during pauses", interval: 2 * time.Second, stopDuration: 8 * time.Second, groupSize: 1, drains: true},
 	} {
@@ -142,6 +167,10 @@ func BenchmarkDepartures(b *testing.B) {
 				rand.Shuffle(len(inService), func(i, j int) { inService[i], inService[j] = inService[j], inService[i] })
 				for index, node := range inService[:test.groupSize] {
 					departures.Go(func() {
+						if test.kills {
+							node.KillProcess()
+							return
+						}
 						startTime := time.Now()
 						if test.drains {
 							assert.Zero(b, l.pool.Client.RunAllstop("drain", node.Name).ExitCode)
@@ -160,9 +189,7 @@ func BenchmarkDepartures(b *testing.B) {
 			departures.Wait()
 			builds.Wait()
 			require.Positive(b, l.counts["stops"])
-			for key, count := range l.counts {
-				b.ReportMetric(count, key)
-			}
+			l.reportCounts()
 			if slices.Sort(durations); len(durations) > 0 {
 				b.ReportMetric(float64(len(durations)), "departures")
 				b.ReportMetric(durations[len(durations)/2], "departure-p50-s")
