@@ -54,7 +54,7 @@ func (r *distanceRun) addSample(label string, start time.Time) {
 
 func (r *distanceRun) measureSession(ctx context.Context) error {
 	start := time.Now()
-	client, err := r.env.beginSession(ctx, "attach", dapclient.Object{"build": r.build}, distanceProgram, hitMarker)
+	client, err := r.env.beginSession(ctx, "attach", dapclient.Object{"build": r.build, "workspace": r.env.getProgramPath("")}, distanceProgram, hitMarker)
 	if err != nil {
 		return err
 	}
