@@ -28,33 +28,33 @@ var (
 )
 
 func (app *application) newBazelCommand() *cobra.Command {
-	return &cobra.Command{
+	command := &cobra.Command{
 		Use:   "bazel ARGUMENT...",
 		Short: "Run Bazel, with its actions as the threads of one build",
 		Long: `Run the bazel in PATH with these arguments. Its output and exit code are Bazel's. With a client configuration,
-each action is a thread on the pool. Only a first argument --config FILE is Allstop's.`,
+each action is a thread on the pool. Only --config, --priority and --share before all other arguments are Allstop's.`,
 		Example:            "  allstop bazel test //...",
 		DisableFlagParsing: true,
-		RunE: app.wrapRun(func(ctx context.Context, arguments []string) error {
-			// Bazel has a flag with this name too, but only after its command.
-			if len(arguments) > 1 && arguments[0] == "--config" {
-				app.configFlag, arguments = arguments[1], arguments[2:]
-			} else if len(arguments) > 0 && strings.HasPrefix(arguments[0], "--config=") {
-				app.configFlag, arguments = strings.TrimPrefix(arguments[0], "--config="), arguments[1:]
-			}
-			program, err := exec.LookPath("bazel")
-			if err != nil {
-				return withExitCode(exitUsage, err)
-			}
-			index := slices.IndexFunc(arguments, func(argument string) bool {
-				return slices.Contains(executingBazelCommands, argument) || slices.Contains(otherBazelCommands, argument)
-			})
-			if index < 0 || !slices.Contains(executingBazelCommands, arguments[index]) || app.getConfigPath() == "" {
-				return app.runBazel(ctx, program, arguments)
-			}
-			return app.runBazelOnPool(ctx, program, arguments, index)
-		}),
 	}
+	command.RunE = app.wrapRun(func(ctx context.Context, arguments []string) error {
+		// Bazel has a flag called --config too, but only after its command.
+		arguments, err := parseLeadingFlags(command.Flags(), arguments)
+		if err != nil {
+			return err
+		}
+		program, err := exec.LookPath("bazel")
+		if err != nil {
+			return withExitCode(exitUsage, err)
+		}
+		index := slices.IndexFunc(arguments, func(argument string) bool {
+			return slices.Contains(executingBazelCommands, argument) || slices.Contains(otherBazelCommands, argument)
+		})
+		if index < 0 || !slices.Contains(executingBazelCommands, arguments[index]) || app.getConfigPath() == "" {
+			return app.runBazel(ctx, program, arguments)
+		}
+		return app.runBazelOnPool(ctx, program, arguments, index)
+	})
+	return command
 }
 
 // runBazelOnPool adds its flags directly after Bazel's command, which is at commandIndex, so that those of the user override them.

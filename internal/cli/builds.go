@@ -12,9 +12,11 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
+	"allstop/internal/base/priority"
 	"allstop/internal/base/safetext"
 	"allstop/internal/client"
 )
@@ -28,6 +30,8 @@ type buildListing struct {
 	Name              string    `json:"name"`
 	Owner             string    `json:"owner"`
 	State             string    `json:"state"`
+	Priority          string    `json:"priority"`
+	QueuePosition     uint32    `json:"queue_position,omitempty"`
 	SubmitTime        time.Time `json:"submit_time"`
 	DurationMs        int64     `json:"duration_ms"`
 	Coordinator       string    `json:"coordinator,omitempty"`
@@ -52,10 +56,10 @@ func (app *application) newPsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "ps",
 		Short: "List builds",
-		Long: `List builds, with who stopped each stopped build and for how long.
+		Long: `List builds, with who stopped each stopped build and for how long, and the position of each queued one.
 
-With --json, the output is {"builds": [{"build", "name", "owner", "state", ...}]} and includes all
-ended builds. A stopped build also has epoch, stopped_by and stop_duration_ms.`,
+With --json, the output is {"builds": [{"build", "name", "owner", "state", "priority", ...}]} and includes all
+ended builds. A stopped build also has epoch, stopped_by and stop_duration_ms, and a queued one queue_position and waiting_reason.`,
 		Args: cobra.NoArgs,
 		RunE: app.wrapPoolRun(func(ctx context.Context, pool *client.Client, _ []string) error {
 			builds, err := pool.ListBuilds(ctx)
@@ -100,6 +104,7 @@ func newBuildListings(builds []*pb.BuildStatus, now time.Time) []buildListing {
 			SubmitTime: time.UnixMilli(status.SubmitTimeUnixMs).UTC(), DurationMs: getBuildDuration(status, now).Milliseconds(),
 			Coordinator: status.Coordinator, LiveThreadCount: status.LiveThreadCount, EndedThreadCount: status.EndedThreadCount,
 			FailedThreadCount: status.FailedThreadCount, NodeCount: status.NodeCount, WaitingReason: status.WaitingReason, Debuggers: status.Debuggers,
+			Priority: priority.FormatPriority(status.IsLowPriority), QueuePosition: status.QueuePosition,
 		}
 		if status.State == pb.BuildState_BUILD_STATE_STOPPED {
 			listings[index].StopListing = &StopListing{status.Epoch, status.StoppedBy, max(now.UnixMilli()-status.StopTimeUnixMs, 0)}
@@ -115,19 +120,30 @@ func newBuildTable(builds []*pb.BuildStatus, now time.Time) [][]string {
 		if status.End == nil {
 			threadCount, nodeCount = strconv.Itoa(int(status.LiveThreadCount)), strconv.Itoa(int(status.NodeCount))
 		}
-		var details []string
-		if condition := describeCondition(status); status.State == pb.BuildState_BUILD_STATE_STOPPED {
-			details = append(details, condition+" for "+formatDuration(now.Sub(time.UnixMilli(status.StopTimeUnixMs))))
-		} else if condition != "" {
-			details = append(details, condition)
-		}
-		if len(status.Debuggers) > 0 {
-			details = append(details, "debugged by "+strings.Join(status.Debuggers, ", "))
-		}
 		rows = append(rows, []string{client.FormatBuildID(status.Build), status.Name, status.Owner, client.FormatBuildState(status.State),
-			formatDuration(getBuildDuration(status, now)), threadCount, nodeCount, strings.Join(details, "; ")})
+			formatDuration(getBuildDuration(status, now)), threadCount, nodeCount, describeDetails(status, now)})
 	}
 	return rows
+}
+
+// describeDetails returns the column DETAILS of ps and top.
+func describeDetails(status *pb.BuildStatus, now time.Time) string {
+	var details []string
+	if status.IsLowPriority {
+		details = append(details, "low priority")
+	}
+	if status.QueuePosition > 0 {
+		details = append(details, fmt.Sprint("position ", status.QueuePosition))
+	}
+	if condition := describeCondition(status); status.State == pb.BuildState_BUILD_STATE_STOPPED {
+		details = append(details, condition+" for "+formatDuration(now.Sub(time.UnixMilli(status.StopTimeUnixMs))))
+	} else if condition != "" {
+		details = append(details, condition)
+	}
+	if len(status.Debuggers) > 0 {
+		details = append(details, "debugged by "+strings.Join(status.Debuggers, ", "))
+	}
+	return strings.Join(details, "; ")
 }
 
 // logListing is one line of `logs --json`.
@@ -178,26 +194,55 @@ With --json, each line is {"thread", "thread_name", "node", "time_ms", "text"}.`
 
 func (app *application) newKillCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "kill BUILD",
-		Short: "Cancel a build",
-		Long:  "Cancel BUILD, running or stopped, and return once its commands are dead. Any that may not be are named on stderr.\nA build that has ended keeps its state.",
+		Use:   "kill BUILD...",
+		Short: "Cancel builds",
+		Long: `Cancel each BUILD, queued, running or stopped, and return once its commands are dead. Any that may not be are named on stderr.
+A build that has ended keeps its state, and an error for one build does not spare the others. With --json, each build is one line.`,
+		Args: cobra.MinimumNArgs(1),
+		ValidArgsFunction: func(command *cobra.Command, _ []string, prefix string) ([]cobra.Completion, cobra.ShellCompDirective) {
+			return app.completeBuildID(command, nil, prefix)
+		},
+		RunE: app.wrapPoolRun(app.killBuilds),
 	}
-	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build ids.Build, _ []string) error {
-		status, err := pool.KillBuild(ctx, build)
-		if err != nil {
-			return err
+	app.addJSONFlag(command)
+	return command
+}
+
+// maxConcurrentKillCount bounds the requests of one kill command that are in flight.
+const maxConcurrentKillCount = 32
+
+func (app *application) killBuilds(ctx context.Context, pool *client.Client, arguments []string) error {
+	builds := make([]ids.Build, len(arguments))
+	for index, argument := range arguments {
+		var err error
+		if builds[index], err = client.ParseBuildID(argument); err != nil {
+			return withExitCode(exitUsage, err)
+		}
+	}
+	statuses, errs := make([]*pb.BuildStatus, len(builds)), make([]error, len(builds))
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentKillCount)
+	for index, build := range builds {
+		group.Go(func() error {
+			statuses[index], errs[index] = pool.KillBuild(ctx, build)
+			return nil
+		})
+	}
+	_ = group.Wait() // The errors are in errs.
+	for index, status := range statuses {
+		if errs[index] != nil {
+			continue
 		}
 		if status.WaitingReason != "" {
 			_ = writeText(app.Stderr, status.WaitingReason)
 		}
-		summary := client.NewBuildSummary(status)
-		if app.json {
-			return writeJSON(app.Stdout, summary)
+		if summary := client.NewBuildSummary(status); app.json {
+			errs[index] = writeJSON(app.Stdout, summary)
+		} else {
+			errs[index] = writeText(app.Stdout, summary.Build+": "+summary.State)
 		}
-		return writeText(app.Stdout, summary.Build+": "+summary.State)
-	})
-	app.addJSONFlag(command)
-	return command
+	}
+	return withExitCode(classifyError(cmp.Or(errs...)), errors.Join(errs...))
 }
 
 // completionTimeout keeps the shell responsive when the pool is down.

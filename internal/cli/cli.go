@@ -87,16 +87,16 @@ inspect and resume on all machines at once.`,
 	root.SetErr(app.Stderr)
 	root.PersistentFlags().StringVar(&app.configFlag, "config", "", "client configuration `FILE` (default $"+client.ConfigVariable+")")
 	addGroup(root, "Builds", app.newRunCommand(), app.newNinjaCommand(), app.newTestCommand(), app.newBazelCommand(), app.newREAPICommand(),
-		app.newPsCommand(), app.newWaitCommand(), app.newLogsCommand(), app.newTraceCommand(),
+		app.newPsCommand(), app.newTopCommand(), app.newWaitCommand(), app.newLogsCommand(), app.newTraceCommand(),
 		app.newKillCommand(), app.newShareCommand(), app.newAuditCommand(), app.newArtifactCommand(), app.newWorkspaceCommand())
 	addGroup(root, "Debugging", app.newDebugCommand(), app.newDAPCommand(), app.newPauseCommand(), app.newInspectCommand(), app.newDumpCommand(),
 		app.newShellCommand(), app.newGDBCommand(), app.newExportCommand(),
 		app.newRefreshCommand(), app.newResumeCommand(), app.newRestartCommand())
-	addGroup(root, "Clusters", app.newClusterCommand(), app.newNodesCommand(), app.newControllersCommand(), app.newDrainCommand(),
+	addGroup(root, "Clusters", app.newClusterCommand(), app.newNodesCommand(), app.newControllersCommand(), app.newDrainCommand(), app.newQuotaCommand(),
 		app.newProfileCommand(), app.newCredentialsCommand(), app.newControllerCommand(), app.newNodeCommand())
 	for _, command := range root.Commands() {
-		if slices.Contains([]string{"run", "ninja", "test", "reapi", "debug"}, command.Name()) {
-			addShareFlag(command)
+		if slices.Contains([]string{"run", "ninja", "test", "bazel", "reapi", "debug"}, command.Name()) {
+			addSubmissionFlags(command)
 		}
 	}
 	root.AddCommand(app.newVersionCommand(), app.newWatchdogCommand(), app.newDebuggedClientCommand())

@@ -103,21 +103,26 @@ func formatImpairmentKind(impairment *pb.Impairment) string {
 	return strings.ToLower(strings.TrimPrefix(impairment.Kind.String(), "IMPAIRMENT_KIND_"))
 }
 
+// describeState returns the column STATE of nodes and top.
+func (l nodeListing) describeState() string {
+	switch {
+	case l.Router:
+		l.State += ", router"
+	case l.Leaving:
+		l.State += ", leaving"
+	case l.Draining:
+		l.State += ", draining"
+	}
+	if l.Impairment != "" {
+		l.State += ", impaired: " + l.ImpairmentReason
+	}
+	return l.State
+}
+
 func newNodeTable(nodes []nodeListing) [][]string {
 	rows := [][]string{{"NODE", "STATE", "ADDRESS", "SLOTS", "THREADS", "BUILDS", "LABELS"}}
 	for _, node := range nodes {
-		switch {
-		case node.Router:
-			node.State += ", router"
-		case node.Leaving:
-			node.State += ", leaving"
-		case node.Draining:
-			node.State += ", draining"
-		}
-		if node.Impairment != "" {
-			node.State += ", impaired: " + node.ImpairmentReason
-		}
-		rows = append(rows, []string{node.Name, node.State, node.Address, fmt.Sprintf("%d/%d", node.SlotDemand, node.Slots),
+		rows = append(rows, []string{node.Name, node.describeState(), node.Address, fmt.Sprintf("%d/%d", node.SlotDemand, node.Slots),
 			strconv.Itoa(int(node.ThreadCount)), strconv.Itoa(int(node.BuildCount)), client.FormatLabels(node.Labels)})
 	}
 	return rows

@@ -53,14 +53,19 @@ type progressPrinter struct {
 }
 
 func newProgressPrinter(writer io.Writer, now time.Time) *progressPrinter {
-	printer := &progressPrinter{writer: writer, monitor: trace.NewMonitor(), printedTime: now}
-	if file, isFile := writer.(*os.File); isFile && term.IsTerminal(int(file.Fd())) && os.Getenv("TERM") != "dumb" {
-		printer.getSize = func() (int, int) {
-			width, height, _ := term.GetSize(int(file.Fd()))
-			return cmp.Or(max(width, 0), 80), cmp.Or(max(height, 0), 24)
-		}
+	return &progressPrinter{writer: writer, monitor: trace.NewMonitor(), printedTime: now, getSize: newSizeReader(writer)}
+}
+
+// newSizeReader returns nil unless writer is a terminal that can be redrawn.
+func newSizeReader(writer io.Writer) func() (columnCount, rowCount int) {
+	file, isFile := writer.(*os.File)
+	if !isFile || !term.IsTerminal(int(file.Fd())) || os.Getenv("TERM") == "dumb" {
+		return nil
 	}
-	return printer
+	return func() (int, int) {
+		width, height, _ := term.GetSize(int(file.Fd()))
+		return cmp.Or(max(width, 0), 80), cmp.Or(max(height, 0), 24)
+	}
 }
 
 // startRefreshing refreshes the status periodically. The returned function stops that and erases the status line.

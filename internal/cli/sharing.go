@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"os"
 	"strings"
 	"time"
 
@@ -46,15 +45,6 @@ and artifacts. Print all with whom it is shared. For the build's owner and admin
 	command.Flags().BoolVar(&remove, "remove", false, "take the access away instead")
 	app.addJSONFlag(command)
 	return command
-}
-
-// addShareFlag stores the flag's values in the environment, where the processes that submit a detached or debugged build find them.
-func addShareFlag(command *cobra.Command) {
-	var names []string
-	command.Flags().Func("share", "share the build with this user or @group `NAME`; repeatable (default $"+client.ShareVariable+")", func(name string) error {
-		names = append(names, name)
-		return os.Setenv(client.ShareVariable, strings.Join(names, ","))
-	})
 }
 
 // auditListing is one element of `audit --json`.

@@ -129,10 +129,14 @@ func resolveMainFile(file, directory string) (absoluteDirectory, mainFile string
 // SubmitBuild uploads the workspace and starts the build. If ctx ends during the upload, no build starts.
 // The final request ignores the end of ctx, so that no build starts without the caller learning its id.
 func (c *Client) SubmitBuild(ctx context.Context, build *PreparedBuild) (*pb.BuildStatus, error) {
+	isLowPriority, err := ReadDefaultPriority()
+	if err != nil {
+		return nil, err
+	}
 	build.uploadID = rand.Text()
-	build.Options.SharedWith = ListDefaultShares()
+	build.Options.SharedWith, build.Options.IsLowPriority = ListDefaultShares(), isLowPriority
 	request := &pb.SubmitBuildRequest{UploadId: build.uploadID, Program: build.Program, Options: build.Options}
-	err := c.callTransfer(ctx, "the upload of the workspace", func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
+	err = c.callTransfer(ctx, "the upload of the workspace", func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
 		build.Program.Workspace, err = build.fileSet.UploadFiles(ctx, connection, request.UploadId)
 		return err
 	})

@@ -21,7 +21,7 @@ const (
 // a thread is placed at its spawn, when the duration of its commands is unknown. The build's lock guards it.
 type balancer struct {
 	link           *coordinatorLink
-	runner         *command.Runner
+	commands       *command.Group
 	countFreeSlots func() *pb.FreeSlots
 
 	// waiting lists the threads that could move when they began their command, in the order of their jobs.
@@ -36,8 +36,8 @@ type waitingThread struct {
 	job    *executor.Job
 }
 
-func newBalancer(link *coordinatorLink, runner *command.Runner, countFreeSlots func() *pb.FreeSlots, lock *buildLock) *balancer {
-	b := &balancer{link: link, runner: runner, countFreeSlots: countFreeSlots}
+func newBalancer(link *coordinatorLink, commands *command.Group, countFreeSlots func() *pb.FreeSlots, lock *buildLock) *balancer {
+	b := &balancer{link: link, commands: commands, countFreeSlots: countFreeSlots}
 	b.scheduleStatus = lock.newDelayedCall(slotStatusDelay, b.sendStatus)
 	return b
 }
@@ -70,7 +70,7 @@ func (b *balancer) resendStatus() {
 func (b *balancer) sendStatus() {
 	b.waiting = slices.DeleteFunc(b.waiting, waitingThread.isStale)
 	status := &pb.SlotStatus{FreeSlots: b.countFreeSlots(), MovableCounts: map[uint32]uint32{}}
-	isFull := b.runner.GetFreeSlots() == 0
+	isFull := b.commands.GetAvailableSlots() == 0
 	for _, waiting := range b.waiting {
 		if t := waiting.thread; (isFull || t.host.handover != nil) && t.host.shard.CanMove(t.image) {
 			status.MovableCounts[uint32(t.host.id)]++
@@ -78,7 +78,8 @@ func (b *balancer) sendStatus() {
 		}
 	}
 	// The coordinator subtracts each move from the last status, so an unchanged status must be sent again unless it is empty.
-	if isBusy := status.FreeSlots.Count == 0 && len(status.MovableCounts) == 0; !isBusy || !b.isKnownBusy {
+	hasNoSlot := status.FreeSlots.Count == 0 && (status.FreeSlots.YieldableCount == 0 || b.commands.GetSlotUse().IsLowPriority)
+	if isBusy := hasNoSlot && len(status.MovableCounts) == 0; !isBusy || !b.isKnownBusy {
 		b.isKnownBusy = isBusy
 		b.link.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_SlotStatus{SlotStatus: status}})
 	}

@@ -137,7 +137,7 @@ func newBuild(n *node, id ids.Build) *build {
 		peers: n.shared.Peers, followHandover: b.followHandover, inheritStop: b.inheritStop,
 	})
 	b.schedulePositions = b.newDelayedCall(positionDelay, b.recordPositions)
-	b.balancer = newBalancer(b.link, n.runner, n.countFreeSlots, &b.buildLock)
+	b.balancer = newBalancer(b.link, b.commands, n.countFreeSlots, &b.buildLock)
 	return b
 }
 
@@ -212,7 +212,7 @@ func (b *build) applyAssignment(assignment *pb.Assignment) {
 			// The executor keeps the index, which therefore must not refer to b.
 			artifacts, ctx, id, manifest := b.node.artifacts, b.ctx, b.id, b.source.Workspace
 			index := workspace.NewIndex(func() ([]byte, error) { return artifacts.ReadArtifact(ctx, id, manifest) })
-			b.commands.SetUser(b.source.Owner)
+			b.commands.SetUser(b.source.Owner, assignment.IsLowPriority)
 			b.executor.SetSubmission(b.source.Owner, index)
 			go b.loadProgram(index)
 		}

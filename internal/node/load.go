@@ -7,18 +7,20 @@ import "allstop/internal/base/pb"
 
 // getLoad takes no lock of a build.
 func (n *node) getLoad() *pb.NodeLoad {
-	load := &pb.NodeLoad{
-		SlotDemand: uint32(n.runner.GetSlotDemand()), FreeSlots: n.countFreeSlots(), UserDemands: map[string]float32{},
-		Impairment: n.health.GetImpairment(),
-	}
+	load := &pb.NodeLoad{FreeSlots: n.countFreeSlots(), UserDemands: map[string]float32{}, Impairment: n.health.GetImpairment()}
 	for _, b := range n.listBuilds() {
-		if count := b.threadCount.Load(); count > 0 {
-			load.ThreadCount += uint32(count)
-			load.BuildCount++
+		use, threadCount := b.commands.GetSlotUse(), uint32(max(b.threadCount.Load(), 0))
+		slotCount, buildCount := uint32(use.RunningCount+use.QueuedCount+use.YieldedCount), min(threadCount, 1)
+		load.SlotDemand, load.ThreadCount, load.BuildCount = load.SlotDemand+slotCount, load.ThreadCount+threadCount, load.BuildCount+buildCount
+		if slotCount > 0 {
+			load.SlotUses = append(load.SlotUses, &pb.SlotUse{
+				Build: b.id, RunningCount: uint32(use.RunningCount), QueuedCount: uint32(use.QueuedCount), YieldedCount: uint32(use.YieldedCount),
+			})
 		}
-		user, slotCount := b.commands.GetSlotDemand()
-		if demand := float32(slotCount) + b.scheduler.MeasureCPUCount(); demand > 0 {
-			load.UserDemands[user] += demand
+		if use.IsLowPriority {
+			load.LowSlotDemand, load.LowBuildCount = load.LowSlotDemand+slotCount, load.LowBuildCount+buildCount
+		} else if demand := float32(slotCount) + b.scheduler.MeasureCPUCount(); demand > 0 {
+			load.UserDemands[use.User] += demand
 		}
 	}
 	return load
@@ -30,9 +32,13 @@ func (n *node) handleShares(shares *pb.PoolShares) {
 
 // countFreeSlots takes no lock of a build.
 func (n *node) countFreeSlots() *pb.FreeSlots {
-	count := n.runner.GetFreeSlots()
+	freeCount, availableCount := n.runner.CountFreeSlots()
 	for _, b := range n.listBuilds() {
-		count -= b.executor.CountStagingJobs()
+		stagingCount := b.executor.CountStagingJobs()
+		if freeCount -= stagingCount; stagingCount > 0 && !b.commands.GetSlotUse().IsLowPriority {
+			availableCount -= stagingCount
+		}
 	}
-	return &pb.FreeSlots{Count: uint32(max(count, 0)), Version: n.slotVersion.Add(1)}
+	freeCount = max(freeCount, 0)
+	return &pb.FreeSlots{Count: uint32(freeCount), YieldableCount: uint32(max(availableCount-freeCount, 0)), Version: n.slotVersion.Add(1)}
 }

@@ -32,6 +32,12 @@ func (n *node) listGauges() []prometheus.Collector {
 	}
 	return []prometheus.Collector{
 		newGauge("allstop_node_slots_free", "CPU slots that no command holds.", n.runner.GetFreeSlots),
+		newGauge("allstop_node_slots_yielded", "CPU slots that frozen commands of low priority have given up.", func() (count int) {
+			for _, b := range n.listBuilds() {
+				count += b.commands.GetSlotUse().YieldedCount
+			}
+			return count
+		}),
 		newGauge("allstop_node_threads", "Threads on this node that have not ended.", func() int { return int(n.getLoad().ThreadCount) }),
 		newGauge("allstop_node_messages_pending", "Messages in the mailboxes of this node's threads.", func() int {
 			return n.sumShards(func(host *shardHost) (count int) {

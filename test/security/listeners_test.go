@@ -144,6 +144,7 @@ func TestServersRefuseEveryMethodAndLaneToOtherRoles(t *testing.T) {
 		"ControllerService":     controllerRule,
 		"ProfileGatewayService": {controllerTarget, []identity.Role{administrator}},
 		"ProfileService":        {nodeTarget, []identity.Role{controller}},
+		"StorageUseService":     {nodeTarget, []identity.Role{controller}},
 		"RegenerationService":   nodeRule,
 		"PublicationService":    {nodeTarget, []identity.Role{controller}},
 		"LineageService":        nodeRule,

@@ -139,7 +139,11 @@ type BuildStatus struct {
 	// That of BuildOptions. It also names the local socket of the client agent.
 	ClientKeyDigest []byte `protobuf:"bytes,30,opt,name=client_key_digest,json=clientKeyDigest" json:"client_key_digest,omitempty"`
 	// Only from SubmitBuild: those of BuildOptions.shared_with that the pool has never seen.
-	UnknownNames  []string `protobuf:"bytes,70,rep,name=unknown_names,json=unknownNames" json:"unknown_names,omitempty"`
+	UnknownNames []string `protobuf:"bytes,70,rep,name=unknown_names,json=unknownNames" json:"unknown_names,omitempty"`
+	// That of BuildOptions.
+	IsLowPriority bool `protobuf:"varint,80,opt,name=is_low_priority,json=isLowPriority" json:"is_low_priority,omitempty"`
+	// Only from GetBuild, ListBuilds and GetActivity: the position of a queued build in the order of admission, from 1.
+	QueuePosition uint32 `protobuf:"varint,81,opt,name=queue_position,json=queuePosition" json:"queue_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +309,20 @@ func (x *BuildStatus) GetUnknownNames() []string {
 		return x.UnknownNames
 	}
 	return nil
+}
+
+func (x *BuildStatus) GetIsLowPriority() bool {
+	if x != nil {
+		return x.IsLowPriority
+	}
+	return false
+}
+
+func (x *BuildStatus) GetQueuePosition() uint32 {
+	if x != nil {
+		return x.QueuePosition
+	}
+	return 0
 }
 
 type WatchBuildRequest struct {
@@ -1480,7 +1498,7 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\x05Empty\"P\n" +
 	"\fBuildRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12*\n" +
-	"\x11has_client_exited\x18< \x01(\bR\x0fhasClientExited\"\xca\x05\n" +
+	"\x11has_client_exited\x18< \x01(\bR\x0fhasClientExited\"\x99\x06\n" +
 	"\vBuildStatus\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1503,7 +1521,9 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\x11stop_time_unix_ms\x18\x10 \x01(\x03R\x0estopTimeUnixMs\x12\x1c\n" +
 	"\tdebuggers\x18\x11 \x03(\tR\tdebuggers\x12*\n" +
 	"\x11client_key_digest\x18\x1e \x01(\fR\x0fclientKeyDigest\x12#\n" +
-	"\runknown_names\x18F \x03(\tR\funknownNamesJ\x04\b\x12\x10\x13\"\x8b\x03\n" +
+	"\runknown_names\x18F \x03(\tR\funknownNames\x12&\n" +
+	"\x0fis_low_priority\x18P \x01(\bR\risLowPriority\x12%\n" +
+	"\x0equeue_position\x18Q \x01(\rR\rqueuePositionJ\x04\b\x12\x10\x13\"\x8b\x03\n" +
 	"\x11WatchBuildRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04logs\x18\x02 \x01(\bR\x04logs\x12\x16\n" +

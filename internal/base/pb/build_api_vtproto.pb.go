@@ -132,6 +132,25 @@ func (m *BuildStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QueuePosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuePosition))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.IsLowPriority {
+		i--
+		if m.IsLowPriority {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.UnknownNames) > 0 {
 		for iNdEx := len(m.UnknownNames) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.UnknownNames[iNdEx])
@@ -1478,6 +1497,12 @@ func (m *BuildStatus) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsLowPriority {
+		n += 3
+	}
+	if m.QueuePosition != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueuePosition))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2600,6 +2625,45 @@ func (m *BuildStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnknownNames = append(m.UnknownNames, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLowPriority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLowPriority = bool(v != 0)
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuePosition", wireType)
+			}
+			m.QueuePosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuePosition |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

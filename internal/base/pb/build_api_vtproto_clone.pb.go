@@ -37,6 +37,8 @@ func (m *BuildStatus) CloneVT() *BuildStatus {
 	r.Epoch = m.Epoch
 	r.StoppedBy = m.StoppedBy
 	r.StopTimeUnixMs = m.StopTimeUnixMs
+	r.IsLowPriority = m.IsLowPriority
+	r.QueuePosition = m.QueuePosition
 	if rhs := m.Debuggers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -137,6 +139,12 @@ func (this *BuildStatus) EqualVT(that *BuildStatus) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsLowPriority != that.IsLowPriority {
+		return false
+	}
+	if this.QueuePosition != that.QueuePosition {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }

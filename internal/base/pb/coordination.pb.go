@@ -960,8 +960,10 @@ type Assignment struct {
 	// The sequence of the coordinator's last directive to any node. A shard that is handed over to the receiver starts only
 	// after a later one, because the receiver's gate may be in the state of a time when it was no member.
 	DirectiveSequence uint64 `protobuf:"varint,5,opt,name=directive_sequence,json=directiveSequence" json:"directive_sequence,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// That of BuildOptions.
+	IsLowPriority bool `protobuf:"varint,80,opt,name=is_low_priority,json=isLowPriority" json:"is_low_priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -1027,6 +1029,13 @@ func (x *Assignment) GetDirectiveSequence() uint64 {
 		return x.DirectiveSequence
 	}
 	return 0
+}
+
+func (x *Assignment) GetIsLowPriority() bool {
+	if x != nil {
+		return x.IsLowPriority
+	}
+	return false
 }
 
 // LeaseRequest asks for thread ids and placements, so that a spawn needs no round trip.
@@ -1926,14 +1935,15 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\athreads\x18\x01 \x03(\rR\athreads\"R\n" +
 	"\vTunnelOffer\x12-\n" +
 	"\x12controller_address\x18\x01 \x01(\tR\x11controllerAddress\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"\xd7\x01\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\xff\x01\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\aprogram\x18\x01 \x01(\v2\x13.allstop.v1.ProgramR\aprogram\x12)\n" +
 	"\x06shards\x18\x02 \x03(\v2\x11.allstop.v1.ShardR\x06shards\x12#\n" +
 	"\rrevoke_shards\x18\x03 \x01(\bR\frevokeShards\x12\x1b\n" +
 	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent\x12-\n" +
-	"\x12directive_sequence\x18\x05 \x01(\x04R\x11directiveSequence\"\xa9\x02\n" +
+	"\x12directive_sequence\x18\x05 \x01(\x04R\x11directiveSequence\x12&\n" +
+	"\x0fis_low_priority\x18P \x01(\bR\risLowPriority\"\xa9\x02\n" +
 	"\fLeaseRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12B\n" +
 	"\bselector\x18\x02 \x03(\v2&.allstop.v1.LeaseRequest.SelectorEntryR\bselector\x12\x14\n" +

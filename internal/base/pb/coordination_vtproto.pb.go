@@ -991,6 +991,18 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLowPriority {
+		i--
+		if m.IsLowPriority {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.DirectiveSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectiveSequence))
 		i--
@@ -2381,6 +2393,9 @@ func (m *Assignment) SizeVT() (n int) {
 	}
 	if m.DirectiveSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DirectiveSequence))
+	}
+	if m.IsLowPriority {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4782,6 +4797,26 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLowPriority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLowPriority = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

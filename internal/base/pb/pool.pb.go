@@ -462,7 +462,13 @@ type NodeLoad struct {
 	Impairment *Impairment `protobuf:"bytes,5,opt,name=impairment" json:"impairment,omitempty"`
 	FreeSlots  *FreeSlots  `protobuf:"bytes,20,opt,name=free_slots,json=freeSlots" json:"free_slots,omitempty"`
 	// By user, the CPU slots that commands use or wait for, plus the mean number of CPUs that have recently run Starlark threads.
-	UserDemands   map[string]float32 `protobuf:"bytes,21,rep,name=user_demands,json=userDemands" json:"user_demands,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed32,2,opt,name=value"`
+	// Builds of low priority do not count.
+	UserDemands map[string]float32 `protobuf:"bytes,21,rep,name=user_demands,json=userDemands" json:"user_demands,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed32,2,opt,name=value"`
+	// The parts of slot_demand and build_count that have low priority.
+	LowSlotDemand uint32 `protobuf:"varint,80,opt,name=low_slot_demand,json=lowSlotDemand" json:"low_slot_demand,omitempty"`
+	LowBuildCount uint32 `protobuf:"varint,81,opt,name=low_build_count,json=lowBuildCount" json:"low_build_count,omitempty"`
+	// The builds that have a demand.
+	SlotUses      []*SlotUse `protobuf:"bytes,82,rep,name=slot_uses,json=slotUses" json:"slot_uses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,19 +545,112 @@ func (x *NodeLoad) GetUserDemands() map[string]float32 {
 	return nil
 }
 
+func (x *NodeLoad) GetLowSlotDemand() uint32 {
+	if x != nil {
+		return x.LowSlotDemand
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetLowBuildCount() uint32 {
+	if x != nil {
+		return x.LowBuildCount
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetSlotUses() []*SlotUse {
+	if x != nil {
+		return x.SlotUses
+	}
+	return nil
+}
+
+// SlotUse divides the demand of one build for CPU slots.
+type SlotUse struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Build        ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	RunningCount uint32                 `protobuf:"varint,2,opt,name=running_count,json=runningCount" json:"running_count,omitempty"`
+	QueuedCount  uint32                 `protobuf:"varint,3,opt,name=queued_count,json=queuedCount" json:"queued_count,omitempty"`
+	// The slots that frozen commands of low priority have given up.
+	YieldedCount  uint32 `protobuf:"varint,4,opt,name=yielded_count,json=yieldedCount" json:"yielded_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlotUse) Reset() {
+	*x = SlotUse{}
+	mi := &file_allstop_v1_pool_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlotUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlotUse) ProtoMessage() {}
+
+func (x *SlotUse) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlotUse.ProtoReflect.Descriptor instead.
+func (*SlotUse) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SlotUse) GetBuild() ids.Build {
+	if x != nil {
+		return x.Build
+	}
+	return 0
+}
+
+func (x *SlotUse) GetRunningCount() uint32 {
+	if x != nil {
+		return x.RunningCount
+	}
+	return 0
+}
+
+func (x *SlotUse) GetQueuedCount() uint32 {
+	if x != nil {
+		return x.QueuedCount
+	}
+	return 0
+}
+
+func (x *SlotUse) GetYieldedCount() uint32 {
+	if x != nil {
+		return x.YieldedCount
+	}
+	return 0
+}
+
 // FreeSlots counts the CPU slots of a node that no command of any build uses or is about to use.
 type FreeSlots struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Count uint32                 `protobuf:"varint,1,opt,name=count" json:"count,omitempty"`
 	// Orders the counts of one node, which travel on several links.
-	Version       uint64 `protobuf:"varint,2,opt,name=version" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version uint64 `protobuf:"varint,2,opt,name=version" json:"version,omitempty"`
+	// The further slots that a build of normal priority would get at once, because commands of low priority yield them.
+	YieldableCount uint32 `protobuf:"varint,3,opt,name=yieldable_count,json=yieldableCount" json:"yieldable_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FreeSlots) Reset() {
 	*x = FreeSlots{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[3]
+	mi := &file_allstop_v1_pool_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +662,7 @@ func (x *FreeSlots) String() string {
 func (*FreeSlots) ProtoMessage() {}
 
 func (x *FreeSlots) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[3]
+	mi := &file_allstop_v1_pool_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +675,7 @@ func (x *FreeSlots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreeSlots.ProtoReflect.Descriptor instead.
 func (*FreeSlots) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FreeSlots) GetCount() uint32 {
@@ -589,6 +688,13 @@ func (x *FreeSlots) GetCount() uint32 {
 func (x *FreeSlots) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *FreeSlots) GetYieldableCount() uint32 {
+	if x != nil {
+		return x.YieldableCount
 	}
 	return 0
 }
@@ -606,7 +712,7 @@ type Impairment struct {
 
 func (x *Impairment) Reset() {
 	*x = Impairment{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[4]
+	mi := &file_allstop_v1_pool_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +724,7 @@ func (x *Impairment) String() string {
 func (*Impairment) ProtoMessage() {}
 
 func (x *Impairment) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[4]
+	mi := &file_allstop_v1_pool_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +737,7 @@ func (x *Impairment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Impairment.ProtoReflect.Descriptor instead.
 func (*Impairment) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Impairment) GetKind() ImpairmentKind {
@@ -667,7 +773,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[5]
+	mi := &file_allstop_v1_pool_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +785,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[5]
+	mi := &file_allstop_v1_pool_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +798,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeStatus) GetRecord() *NodeRecord {
@@ -761,7 +867,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[6]
+	mi := &file_allstop_v1_pool_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +879,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[6]
+	mi := &file_allstop_v1_pool_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +892,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Shard) GetId() uint32 {
@@ -850,7 +956,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +968,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +981,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Handover) GetLog() *LogConfiguration {
@@ -908,7 +1014,7 @@ type LogConfiguration struct {
 
 func (x *LogConfiguration) Reset() {
 	*x = LogConfiguration{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1026,7 @@ func (x *LogConfiguration) String() string {
 func (*LogConfiguration) ProtoMessage() {}
 
 func (x *LogConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1039,7 @@ func (x *LogConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogConfiguration.ProtoReflect.Descriptor instead.
 func (*LogConfiguration) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogConfiguration) GetGeneration() uint32 {
@@ -1018,7 +1124,7 @@ type BuildRecord struct {
 
 func (x *BuildRecord) Reset() {
 	*x = BuildRecord{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1136,7 @@ func (x *BuildRecord) String() string {
 func (*BuildRecord) ProtoMessage() {}
 
 func (x *BuildRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1149,7 @@ func (x *BuildRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildRecord.ProtoReflect.Descriptor instead.
 func (*BuildRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BuildRecord) GetId() ids.Build {
@@ -1219,14 +1325,16 @@ type BuildOptions struct {
 	// If set, the client agent knows all that the threads are to do, so they start again from main if some cannot be recovered.
 	RestartsLostThreads bool `protobuf:"varint,61,opt,name=restarts_lost_threads,json=restartsLostThreads" json:"restarts_lost_threads,omitempty"`
 	// The first value of BuildRecord.shared_with.
-	SharedWith    []string `protobuf:"bytes,70,rep,name=shared_with,json=sharedWith" json:"shared_with,omitempty"`
+	SharedWith []string `protobuf:"bytes,70,rep,name=shared_with,json=sharedWith" json:"shared_with,omitempty"`
+	// If set, the build is admitted after others, and its commands yield their CPU slots to theirs.
+	IsLowPriority bool `protobuf:"varint,80,opt,name=is_low_priority,json=isLowPriority" json:"is_low_priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BuildOptions) Reset() {
 	*x = BuildOptions{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1346,7 @@ func (x *BuildOptions) String() string {
 func (*BuildOptions) ProtoMessage() {}
 
 func (x *BuildOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1359,7 @@ func (x *BuildOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildOptions.ProtoReflect.Descriptor instead.
 func (*BuildOptions) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BuildOptions) GetDebugSession() string {
@@ -1317,6 +1425,13 @@ func (x *BuildOptions) GetSharedWith() []string {
 	return nil
 }
 
+func (x *BuildOptions) GetIsLowPriority() bool {
+	if x != nil {
+		return x.IsLowPriority
+	}
+	return false
+}
+
 type BuildEnd struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	State               BuildState             `protobuf:"varint,1,opt,name=state,enum=allstop.v1.BuildState" json:"state,omitempty"`
@@ -1340,7 +1455,7 @@ type BuildEnd struct {
 
 func (x *BuildEnd) Reset() {
 	*x = BuildEnd{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1467,7 @@ func (x *BuildEnd) String() string {
 func (*BuildEnd) ProtoMessage() {}
 
 func (x *BuildEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1480,7 @@ func (x *BuildEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildEnd.ProtoReflect.Descriptor instead.
 func (*BuildEnd) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BuildEnd) GetState() BuildState {
@@ -1450,7 +1565,7 @@ type StoredOutcome struct {
 
 func (x *StoredOutcome) Reset() {
 	*x = StoredOutcome{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1577,7 @@ func (x *StoredOutcome) String() string {
 func (*StoredOutcome) ProtoMessage() {}
 
 func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1590,7 @@ func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredOutcome.ProtoReflect.Descriptor instead.
 func (*StoredOutcome) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoredOutcome) GetFormatVersion() uint32 {
@@ -1531,7 +1646,7 @@ type BuildUpdate struct {
 
 func (x *BuildUpdate) Reset() {
 	*x = BuildUpdate{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1658,7 @@ func (x *BuildUpdate) String() string {
 func (*BuildUpdate) ProtoMessage() {}
 
 func (x *BuildUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1671,7 @@ func (x *BuildUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildUpdate.ProtoReflect.Descriptor instead.
 func (*BuildUpdate) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BuildUpdate) GetBuild() ids.Build {
@@ -1685,7 +1800,7 @@ type LogLine struct {
 
 func (x *LogLine) Reset() {
 	*x = LogLine{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1812,7 @@ func (x *LogLine) String() string {
 func (*LogLine) ProtoMessage() {}
 
 func (x *LogLine) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1825,7 @@ func (x *LogLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogLine.ProtoReflect.Descriptor instead.
 func (*LogLine) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogLine) GetShard() uint32 {
@@ -1786,7 +1901,7 @@ type LogSegment struct {
 
 func (x *LogSegment) Reset() {
 	*x = LogSegment{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[15]
+	mi := &file_allstop_v1_pool_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1913,7 @@ func (x *LogSegment) String() string {
 func (*LogSegment) ProtoMessage() {}
 
 func (x *LogSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[15]
+	mi := &file_allstop_v1_pool_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1926,7 @@ func (x *LogSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSegment.ProtoReflect.Descriptor instead.
 func (*LogSegment) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogSegment) GetFormatVersion() uint32 {
@@ -1856,7 +1971,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\tdeparture\x182 \x01(\x0e2\x15.allstop.v1.DepartureR\tdeparture\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\f\x10\r\"\xed\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\f\x10\r\"\xef\x03\n" +
 	"\bNodeLoad\x12\x1f\n" +
 	"\vslot_demand\x18\x01 \x01(\rR\n" +
 	"slotDemand\x12!\n" +
@@ -1868,13 +1983,22 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"impairment\x124\n" +
 	"\n" +
 	"free_slots\x18\x14 \x01(\v2\x15.allstop.v1.FreeSlotsR\tfreeSlots\x12H\n" +
-	"\fuser_demands\x18\x15 \x03(\v2%.allstop.v1.NodeLoad.UserDemandsEntryR\vuserDemands\x1a>\n" +
+	"\fuser_demands\x18\x15 \x03(\v2%.allstop.v1.NodeLoad.UserDemandsEntryR\vuserDemands\x12&\n" +
+	"\x0flow_slot_demand\x18P \x01(\rR\rlowSlotDemand\x12&\n" +
+	"\x0flow_build_count\x18Q \x01(\rR\rlowBuildCount\x120\n" +
+	"\tslot_uses\x18R \x03(\v2\x13.allstop.v1.SlotUseR\bslotUses\x1a>\n" +
 	"\x10UserDemandsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01J\x04\b\x04\x10\x05\";\n" +
+	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01J\x04\b\x04\x10\x05\"\x8c\x01\n" +
+	"\aSlotUse\x12\x14\n" +
+	"\x05build\x18\x01 \x01(\x04R\x05build\x12#\n" +
+	"\rrunning_count\x18\x02 \x01(\rR\frunningCount\x12!\n" +
+	"\fqueued_count\x18\x03 \x01(\rR\vqueuedCount\x12#\n" +
+	"\ryielded_count\x18\x04 \x01(\rR\fyieldedCount\"d\n" +
 	"\tFreeSlots\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"T\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
+	"\x0fyieldable_count\x18\x03 \x01(\rR\x0eyieldableCount\"T\n" +
 	"\n" +
 	"Impairment\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.allstop.v1.ImpairmentKindR\x04kind\x12\x16\n" +
@@ -1942,7 +2066,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"decidedEnd\x1aB\n" +
 	"\x14SavedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xee\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x96\x03\n" +
 	"\fBuildOptions\x12#\n" +
 	"\rdebug_session\x18\x01 \x01(\tR\fdebugSession\x12\x1b\n" +
 	"\tmax_nodes\x18\x02 \x01(\rR\bmaxNodes\x127\n" +
@@ -1954,7 +2078,8 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x10ends_with_client\x18< \x01(\bR\x0eendsWithClient\x122\n" +
 	"\x15restarts_lost_threads\x18= \x01(\bR\x13restartsLostThreads\x12\x1f\n" +
 	"\vshared_with\x18F \x03(\tR\n" +
-	"sharedWith\"\xcf\x03\n" +
+	"sharedWith\x12&\n" +
+	"\x0fis_low_priority\x18P \x01(\bR\risLowPriority\"\xcf\x03\n" +
 	"\bBuildEnd\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.allstop.v1.BuildStateR\x05state\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x06result\x12\x14\n" +
@@ -2053,7 +2178,7 @@ func file_allstop_v1_pool_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_pool_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_allstop_v1_pool_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_allstop_v1_pool_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_allstop_v1_pool_proto_goTypes = []any{
 	(Departure)(0),           // 0: allstop.v1.Departure
 	(NodeHealth)(0),          // 1: allstop.v1.NodeHealth
@@ -2062,76 +2187,78 @@ var file_allstop_v1_pool_proto_goTypes = []any{
 	(*Peer)(nil),             // 4: allstop.v1.Peer
 	(*NodeRecord)(nil),       // 5: allstop.v1.NodeRecord
 	(*NodeLoad)(nil),         // 6: allstop.v1.NodeLoad
-	(*FreeSlots)(nil),        // 7: allstop.v1.FreeSlots
-	(*Impairment)(nil),       // 8: allstop.v1.Impairment
-	(*NodeStatus)(nil),       // 9: allstop.v1.NodeStatus
-	(*Shard)(nil),            // 10: allstop.v1.Shard
-	(*Handover)(nil),         // 11: allstop.v1.Handover
-	(*LogConfiguration)(nil), // 12: allstop.v1.LogConfiguration
-	(*BuildRecord)(nil),      // 13: allstop.v1.BuildRecord
-	(*BuildOptions)(nil),     // 14: allstop.v1.BuildOptions
-	(*BuildEnd)(nil),         // 15: allstop.v1.BuildEnd
-	(*StoredOutcome)(nil),    // 16: allstop.v1.StoredOutcome
-	(*BuildUpdate)(nil),      // 17: allstop.v1.BuildUpdate
-	(*LogLine)(nil),          // 18: allstop.v1.LogLine
-	(*LogSegment)(nil),       // 19: allstop.v1.LogSegment
-	nil,                      // 20: allstop.v1.NodeRecord.LabelsEntry
-	nil,                      // 21: allstop.v1.NodeLoad.UserDemandsEntry
-	nil,                      // 22: allstop.v1.Shard.SelectorEntry
-	nil,                      // 23: allstop.v1.BuildRecord.SavedLineCountsEntry
-	nil,                      // 24: allstop.v1.BuildUpdate.SavedLineCountsEntry
-	(*Program)(nil),          // 25: allstop.v1.Program
-	(*ArtifactRef)(nil),      // 26: allstop.v1.ArtifactRef
-	(*Value)(nil),            // 27: allstop.v1.Value
+	(*SlotUse)(nil),          // 7: allstop.v1.SlotUse
+	(*FreeSlots)(nil),        // 8: allstop.v1.FreeSlots
+	(*Impairment)(nil),       // 9: allstop.v1.Impairment
+	(*NodeStatus)(nil),       // 10: allstop.v1.NodeStatus
+	(*Shard)(nil),            // 11: allstop.v1.Shard
+	(*Handover)(nil),         // 12: allstop.v1.Handover
+	(*LogConfiguration)(nil), // 13: allstop.v1.LogConfiguration
+	(*BuildRecord)(nil),      // 14: allstop.v1.BuildRecord
+	(*BuildOptions)(nil),     // 15: allstop.v1.BuildOptions
+	(*BuildEnd)(nil),         // 16: allstop.v1.BuildEnd
+	(*StoredOutcome)(nil),    // 17: allstop.v1.StoredOutcome
+	(*BuildUpdate)(nil),      // 18: allstop.v1.BuildUpdate
+	(*LogLine)(nil),          // 19: allstop.v1.LogLine
+	(*LogSegment)(nil),       // 20: allstop.v1.LogSegment
+	nil,                      // 21: allstop.v1.NodeRecord.LabelsEntry
+	nil,                      // 22: allstop.v1.NodeLoad.UserDemandsEntry
+	nil,                      // 23: allstop.v1.Shard.SelectorEntry
+	nil,                      // 24: allstop.v1.BuildRecord.SavedLineCountsEntry
+	nil,                      // 25: allstop.v1.BuildUpdate.SavedLineCountsEntry
+	(*Program)(nil),          // 26: allstop.v1.Program
+	(*ArtifactRef)(nil),      // 27: allstop.v1.ArtifactRef
+	(*Value)(nil),            // 28: allstop.v1.Value
 }
 var file_allstop_v1_pool_proto_depIdxs = []int32{
 	4,  // 0: allstop.v1.NodeRecord.peer:type_name -> allstop.v1.Peer
-	20, // 1: allstop.v1.NodeRecord.labels:type_name -> allstop.v1.NodeRecord.LabelsEntry
+	21, // 1: allstop.v1.NodeRecord.labels:type_name -> allstop.v1.NodeRecord.LabelsEntry
 	0,  // 2: allstop.v1.NodeRecord.departure:type_name -> allstop.v1.Departure
-	8,  // 3: allstop.v1.NodeLoad.impairment:type_name -> allstop.v1.Impairment
-	7,  // 4: allstop.v1.NodeLoad.free_slots:type_name -> allstop.v1.FreeSlots
-	21, // 5: allstop.v1.NodeLoad.user_demands:type_name -> allstop.v1.NodeLoad.UserDemandsEntry
-	2,  // 6: allstop.v1.Impairment.kind:type_name -> allstop.v1.ImpairmentKind
-	5,  // 7: allstop.v1.NodeStatus.record:type_name -> allstop.v1.NodeRecord
-	1,  // 8: allstop.v1.NodeStatus.health:type_name -> allstop.v1.NodeHealth
-	6,  // 9: allstop.v1.NodeStatus.load:type_name -> allstop.v1.NodeLoad
-	8,  // 10: allstop.v1.NodeStatus.impairment:type_name -> allstop.v1.Impairment
-	22, // 11: allstop.v1.Shard.selector:type_name -> allstop.v1.Shard.SelectorEntry
-	12, // 12: allstop.v1.Shard.current:type_name -> allstop.v1.LogConfiguration
-	12, // 13: allstop.v1.Shard.active:type_name -> allstop.v1.LogConfiguration
-	11, // 14: allstop.v1.Shard.handover:type_name -> allstop.v1.Handover
-	4,  // 15: allstop.v1.Shard.larger_predecessor:type_name -> allstop.v1.Peer
-	12, // 16: allstop.v1.Handover.log:type_name -> allstop.v1.LogConfiguration
-	4,  // 17: allstop.v1.LogConfiguration.owner:type_name -> allstop.v1.Peer
-	4,  // 18: allstop.v1.LogConfiguration.backups:type_name -> allstop.v1.Peer
-	25, // 19: allstop.v1.BuildRecord.program:type_name -> allstop.v1.Program
-	14, // 20: allstop.v1.BuildRecord.options:type_name -> allstop.v1.BuildOptions
-	10, // 21: allstop.v1.BuildRecord.shards:type_name -> allstop.v1.Shard
-	26, // 22: allstop.v1.BuildRecord.log_segments:type_name -> allstop.v1.ArtifactRef
-	19, // 23: allstop.v1.BuildRecord.log_tail:type_name -> allstop.v1.LogSegment
-	23, // 24: allstop.v1.BuildRecord.saved_line_counts:type_name -> allstop.v1.BuildRecord.SavedLineCountsEntry
-	15, // 25: allstop.v1.BuildRecord.end:type_name -> allstop.v1.BuildEnd
-	26, // 26: allstop.v1.BuildRecord.trace_segments:type_name -> allstop.v1.ArtifactRef
-	15, // 27: allstop.v1.BuildRecord.decided_end:type_name -> allstop.v1.BuildEnd
-	3,  // 28: allstop.v1.BuildEnd.state:type_name -> allstop.v1.BuildState
-	27, // 29: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
-	26, // 30: allstop.v1.BuildEnd.stored_outcome:type_name -> allstop.v1.ArtifactRef
-	26, // 31: allstop.v1.BuildEnd.failure_cut:type_name -> allstop.v1.ArtifactRef
-	27, // 32: allstop.v1.StoredOutcome.result:type_name -> allstop.v1.Value
-	10, // 33: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
-	26, // 34: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
-	19, // 35: allstop.v1.BuildUpdate.log_tail:type_name -> allstop.v1.LogSegment
-	24, // 36: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
-	15, // 37: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
-	26, // 38: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
-	15, // 39: allstop.v1.BuildUpdate.decided_end:type_name -> allstop.v1.BuildEnd
-	27, // 40: allstop.v1.LogLine.attachment:type_name -> allstop.v1.Value
-	18, // 41: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	9,  // 3: allstop.v1.NodeLoad.impairment:type_name -> allstop.v1.Impairment
+	8,  // 4: allstop.v1.NodeLoad.free_slots:type_name -> allstop.v1.FreeSlots
+	22, // 5: allstop.v1.NodeLoad.user_demands:type_name -> allstop.v1.NodeLoad.UserDemandsEntry
+	7,  // 6: allstop.v1.NodeLoad.slot_uses:type_name -> allstop.v1.SlotUse
+	2,  // 7: allstop.v1.Impairment.kind:type_name -> allstop.v1.ImpairmentKind
+	5,  // 8: allstop.v1.NodeStatus.record:type_name -> allstop.v1.NodeRecord
+	1,  // 9: allstop.v1.NodeStatus.health:type_name -> allstop.v1.NodeHealth
+	6,  // 10: allstop.v1.NodeStatus.load:type_name -> allstop.v1.NodeLoad
+	9,  // 11: allstop.v1.NodeStatus.impairment:type_name -> allstop.v1.Impairment
+	23, // 12: allstop.v1.Shard.selector:type_name -> allstop.v1.Shard.SelectorEntry
+	13, // 13: allstop.v1.Shard.current:type_name -> allstop.v1.LogConfiguration
+	13, // 14: allstop.v1.Shard.active:type_name -> allstop.v1.LogConfiguration
+	12, // 15: allstop.v1.Shard.handover:type_name -> allstop.v1.Handover
+	4,  // 16: allstop.v1.Shard.larger_predecessor:type_name -> allstop.v1.Peer
+	13, // 17: allstop.v1.Handover.log:type_name -> allstop.v1.LogConfiguration
+	4,  // 18: allstop.v1.LogConfiguration.owner:type_name -> allstop.v1.Peer
+	4,  // 19: allstop.v1.LogConfiguration.backups:type_name -> allstop.v1.Peer
+	26, // 20: allstop.v1.BuildRecord.program:type_name -> allstop.v1.Program
+	15, // 21: allstop.v1.BuildRecord.options:type_name -> allstop.v1.BuildOptions
+	11, // 22: allstop.v1.BuildRecord.shards:type_name -> allstop.v1.Shard
+	27, // 23: allstop.v1.BuildRecord.log_segments:type_name -> allstop.v1.ArtifactRef
+	20, // 24: allstop.v1.BuildRecord.log_tail:type_name -> allstop.v1.LogSegment
+	24, // 25: allstop.v1.BuildRecord.saved_line_counts:type_name -> allstop.v1.BuildRecord.SavedLineCountsEntry
+	16, // 26: allstop.v1.BuildRecord.end:type_name -> allstop.v1.BuildEnd
+	27, // 27: allstop.v1.BuildRecord.trace_segments:type_name -> allstop.v1.ArtifactRef
+	16, // 28: allstop.v1.BuildRecord.decided_end:type_name -> allstop.v1.BuildEnd
+	3,  // 29: allstop.v1.BuildEnd.state:type_name -> allstop.v1.BuildState
+	28, // 30: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
+	27, // 31: allstop.v1.BuildEnd.stored_outcome:type_name -> allstop.v1.ArtifactRef
+	27, // 32: allstop.v1.BuildEnd.failure_cut:type_name -> allstop.v1.ArtifactRef
+	28, // 33: allstop.v1.StoredOutcome.result:type_name -> allstop.v1.Value
+	11, // 34: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
+	27, // 35: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
+	20, // 36: allstop.v1.BuildUpdate.log_tail:type_name -> allstop.v1.LogSegment
+	25, // 37: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
+	16, // 38: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
+	27, // 39: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
+	16, // 40: allstop.v1.BuildUpdate.decided_end:type_name -> allstop.v1.BuildEnd
+	28, // 41: allstop.v1.LogLine.attachment:type_name -> allstop.v1.Value
+	19, // 42: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_proto_init() }
@@ -2146,7 +2273,7 @@ func file_allstop_v1_pool_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_pool_proto_rawDesc), len(file_allstop_v1_pool_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

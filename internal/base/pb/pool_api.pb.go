@@ -280,6 +280,58 @@ func (x *BuildList) GetBuilds() []*BuildStatus {
 	return nil
 }
 
+type PoolActivity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Builds        []*BuildStatus         `protobuf:"bytes,1,rep,name=builds" json:"builds,omitempty"`
+	Nodes         []*NodeStatus          `protobuf:"bytes,2,rep,name=nodes" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PoolActivity) Reset() {
+	*x = PoolActivity{}
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PoolActivity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PoolActivity) ProtoMessage() {}
+
+func (x *PoolActivity) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PoolActivity.ProtoReflect.Descriptor instead.
+func (*PoolActivity) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PoolActivity) GetBuilds() []*BuildStatus {
+	if x != nil {
+		return x.Builds
+	}
+	return nil
+}
+
+func (x *PoolActivity) GetNodes() []*NodeStatus {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 type RevocationList struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Revocations []*Revocation          `protobuf:"bytes,1,rep,name=revocations" json:"revocations,omitempty"`
@@ -296,7 +348,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[5]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +360,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[5]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +373,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RevocationList) GetRevocations() []*Revocation {
@@ -369,7 +421,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[6]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +433,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[6]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +446,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeList) GetNodes() []*NodeStatus {
@@ -426,7 +478,7 @@ type Tolerance struct {
 
 func (x *Tolerance) Reset() {
 	*x = Tolerance{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +490,7 @@ func (x *Tolerance) String() string {
 func (*Tolerance) ProtoMessage() {}
 
 func (x *Tolerance) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +503,7 @@ func (x *Tolerance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tolerance.ProtoReflect.Descriptor instead.
 func (*Tolerance) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Tolerance) GetNodeCount() uint32 {
@@ -491,7 +543,7 @@ type ControllerZone struct {
 
 func (x *ControllerZone) Reset() {
 	*x = ControllerZone{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +555,7 @@ func (x *ControllerZone) String() string {
 func (*ControllerZone) ProtoMessage() {}
 
 func (x *ControllerZone) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +568,7 @@ func (x *ControllerZone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerZone.ProtoReflect.Descriptor instead.
 func (*ControllerZone) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ControllerZone) GetZone() string {
@@ -535,7 +587,7 @@ type ControllerList struct {
 
 func (x *ControllerList) Reset() {
 	*x = ControllerList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +599,7 @@ func (x *ControllerList) String() string {
 func (*ControllerList) ProtoMessage() {}
 
 func (x *ControllerList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +612,7 @@ func (x *ControllerList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerList.ProtoReflect.Descriptor instead.
 func (*ControllerList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ControllerList) GetControllers() []*ControllerStatus {
@@ -590,7 +642,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +654,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +667,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ControllerStatus) GetName() string {
@@ -680,7 +732,7 @@ type ControllerReport struct {
 
 func (x *ControllerReport) Reset() {
 	*x = ControllerReport{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +744,7 @@ func (x *ControllerReport) String() string {
 func (*ControllerReport) ProtoMessage() {}
 
 func (x *ControllerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +757,7 @@ func (x *ControllerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerReport.ProtoReflect.Descriptor instead.
 func (*ControllerReport) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ControllerReport) GetChecked() bool {
@@ -734,7 +786,7 @@ type RequestStamp struct {
 
 func (x *RequestStamp) Reset() {
 	*x = RequestStamp{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +798,7 @@ func (x *RequestStamp) String() string {
 func (*RequestStamp) ProtoMessage() {}
 
 func (x *RequestStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +811,7 @@ func (x *RequestStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestStamp.ProtoReflect.Descriptor instead.
 func (*RequestStamp) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RequestStamp) GetId() uint64 {
@@ -787,7 +839,7 @@ type ShareBuildRequest struct {
 
 func (x *ShareBuildRequest) Reset() {
 	*x = ShareBuildRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +851,7 @@ func (x *ShareBuildRequest) String() string {
 func (*ShareBuildRequest) ProtoMessage() {}
 
 func (x *ShareBuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +864,7 @@ func (x *ShareBuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareBuildRequest.ProtoReflect.Descriptor instead.
 func (*ShareBuildRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShareBuildRequest) GetBuild() ids.Build {
@@ -847,7 +899,7 @@ type ShareBuildResponse struct {
 
 func (x *ShareBuildResponse) Reset() {
 	*x = ShareBuildResponse{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +911,7 @@ func (x *ShareBuildResponse) String() string {
 func (*ShareBuildResponse) ProtoMessage() {}
 
 func (x *ShareBuildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +924,7 @@ func (x *ShareBuildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareBuildResponse.ProtoReflect.Descriptor instead.
 func (*ShareBuildResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShareBuildResponse) GetSharedWith() []string {
@@ -904,7 +956,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +968,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +981,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AuditRecord) GetTimeUnixMs() int64 {
@@ -976,7 +1028,7 @@ type AuditRecordList struct {
 
 func (x *AuditRecordList) Reset() {
 	*x = AuditRecordList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1040,7 @@ func (x *AuditRecordList) String() string {
 func (*AuditRecordList) ProtoMessage() {}
 
 func (x *AuditRecordList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1053,7 @@ func (x *AuditRecordList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecordList.ProtoReflect.Descriptor instead.
 func (*AuditRecordList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AuditRecordList) GetRecords() []*AuditRecord {
@@ -1022,7 +1074,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[17]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1086,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[17]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1099,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DrainNodeRequest) GetNode() ids.Node {
@@ -1073,7 +1125,7 @@ type DrainProgressRequest struct {
 
 func (x *DrainProgressRequest) Reset() {
 	*x = DrainProgressRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[18]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1137,7 @@ func (x *DrainProgressRequest) String() string {
 func (*DrainProgressRequest) ProtoMessage() {}
 
 func (x *DrainProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[18]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1150,7 @@ func (x *DrainProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainProgressRequest.ProtoReflect.Descriptor instead.
 func (*DrainProgressRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{18}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DrainProgressRequest) GetNode() ids.Node {
@@ -1122,7 +1174,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[19]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1186,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[19]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1199,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{19}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DrainNodeResponse) GetBuilds() []ids.Build {
@@ -1180,7 +1232,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[20]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1244,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[20]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1257,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{20}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RemoveNodeRequest) GetNode() ids.Node {
@@ -1225,7 +1277,7 @@ type AddControllerRequest struct {
 
 func (x *AddControllerRequest) Reset() {
 	*x = AddControllerRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[21]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1289,7 @@ func (x *AddControllerRequest) String() string {
 func (*AddControllerRequest) ProtoMessage() {}
 
 func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[21]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1302,7 @@ func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddControllerRequest.ProtoReflect.Descriptor instead.
 func (*AddControllerRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{21}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AddControllerRequest) GetName() string {
@@ -1276,7 +1328,7 @@ type RemoveControllerRequest struct {
 
 func (x *RemoveControllerRequest) Reset() {
 	*x = RemoveControllerRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[22]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1340,7 @@ func (x *RemoveControllerRequest) String() string {
 func (*RemoveControllerRequest) ProtoMessage() {}
 
 func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[22]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1353,7 @@ func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveControllerRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{22}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RemoveControllerRequest) GetName() string {
@@ -1316,7 +1368,7 @@ var File_allstop_v1_pool_api_proto protoreflect.FileDescriptor
 const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\n" +
 	"\x19allstop/v1/pool_api.proto\x12\n" +
-	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/debug_state.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\"r\n" +
+	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/debug_state.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x16allstop/v1/quota.proto\"r\n" +
 	"\x0fAuditRecordCopy\x12/\n" +
 	"\x06record\x18\x01 \x01(\v2\x17.allstop.v1.AuditRecordR\x06record\x12.\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x18.allstop.v1.RequestStampR\x05stamp\"\xd4\x01\n" +
@@ -1333,7 +1385,10 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\aprogram\x18\x02 \x01(\v2\x13.allstop.v1.ProgramR\aprogram\x122\n" +
 	"\aoptions\x18\x03 \x01(\v2\x18.allstop.v1.BuildOptionsR\aoptions\"<\n" +
 	"\tBuildList\x12/\n" +
-	"\x06builds\x18\x01 \x03(\v2\x17.allstop.v1.BuildStatusR\x06builds\"\xdd\x01\n" +
+	"\x06builds\x18\x01 \x03(\v2\x17.allstop.v1.BuildStatusR\x06builds\"m\n" +
+	"\fPoolActivity\x12/\n" +
+	"\x06builds\x18\x01 \x03(\v2\x17.allstop.v1.BuildStatusR\x06builds\x12,\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x16.allstop.v1.NodeStatusR\x05nodes\"\xdd\x01\n" +
 	"\x0eRevocationList\x128\n" +
 	"\vrevocations\x18\x01 \x03(\v2\x16.allstop.v1.RevocationR\vrevocations\x121\n" +
 	"\x14controller_addresses\x18\x02 \x03(\tR\x13controllerAddresses\x12 \n" +
@@ -1402,26 +1457,30 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"-\n" +
 	"\x17RemoveControllerRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name2\xf2\x05\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name2\xe6\x06\n" +
 	"\vPoolService\x12F\n" +
 	"\vSubmitBuild\x12\x1e.allstop.v1.SubmitBuildRequest\x1a\x17.allstop.v1.BuildStatus\x12=\n" +
 	"\bGetBuild\x12\x18.allstop.v1.BuildRequest\x1a\x17.allstop.v1.BuildStatus\x12@\n" +
 	"\vLocateBuild\x12\x18.allstop.v1.BuildRequest\x1a\x17.allstop.v1.BuildStatus\x128\n" +
 	"\n" +
 	"ListBuilds\x12\x11.allstop.v1.Empty\x1a\x15.allstop.v1.BuildList0\x01\x124\n" +
-	"\tListNodes\x12\x11.allstop.v1.Empty\x1a\x14.allstop.v1.NodeList\x12@\n" +
+	"\tListNodes\x12\x11.allstop.v1.Empty\x1a\x14.allstop.v1.NodeList\x12:\n" +
+	"\vGetActivity\x12\x11.allstop.v1.Empty\x1a\x18.allstop.v1.PoolActivity\x126\n" +
+	"\n" +
+	"ListQuotas\x12\x11.allstop.v1.Empty\x1a\x15.allstop.v1.QuotaList\x12@\n" +
 	"\x0fListControllers\x12\x11.allstop.v1.Empty\x1a\x1a.allstop.v1.ControllerList\x12G\n" +
 	"\x16ListRevokedControllers\x12\x11.allstop.v1.Empty\x1a\x1a.allstop.v1.RevocationList\x12D\n" +
 	"\x0fWatchController\x12\x11.allstop.v1.Empty\x1a\x1c.allstop.v1.ControllerReport0\x01\x12A\n" +
 	"\x12CreateRequestStamp\x12\x11.allstop.v1.Empty\x1a\x18.allstop.v1.RequestStamp\x12K\n" +
 	"\n" +
 	"ShareBuild\x12\x1d.allstop.v1.ShareBuildRequest\x1a\x1e.allstop.v1.ShareBuildResponse\x12I\n" +
-	"\x10ListAuditRecords\x12\x18.allstop.v1.BuildRequest\x1a\x1b.allstop.v1.AuditRecordList2\xd9\x03\n" +
+	"\x10ListAuditRecords\x12\x18.allstop.v1.BuildRequest\x1a\x1b.allstop.v1.AuditRecordList2\x8b\x04\n" +
 	"\x15AdministrationService\x12H\n" +
 	"\tDrainNode\x12\x1c.allstop.v1.DrainNodeRequest\x1a\x1d.allstop.v1.DrainNodeResponse\x12S\n" +
 	"\x10GetDrainProgress\x12 .allstop.v1.DrainProgressRequest\x1a\x1d.allstop.v1.DrainNodeResponse\x12>\n" +
 	"\n" +
-	"RemoveNode\x12\x1d.allstop.v1.RemoveNodeRequest\x1a\x11.allstop.v1.Empty\x12=\n" +
+	"RemoveNode\x12\x1d.allstop.v1.RemoveNodeRequest\x1a\x11.allstop.v1.Empty\x120\n" +
+	"\bSetQuota\x12\x11.allstop.v1.Quota\x1a\x11.allstop.v1.Empty\x12=\n" +
 	"\x10RevokeCredential\x12\x16.allstop.v1.Revocation\x1a\x11.allstop.v1.Empty\x12M\n" +
 	"\rAddController\x12 .allstop.v1.AddControllerRequest\x1a\x1a.allstop.v1.ControllerList\x12S\n" +
 	"\x10RemoveController\x12#.allstop.v1.RemoveControllerRequest\x1a\x1a.allstop.v1.ControllerList2\x82\x04\n" +
@@ -1446,108 +1505,119 @@ func file_allstop_v1_pool_api_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_pool_api_proto_rawDescData
 }
 
-var file_allstop_v1_pool_api_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_allstop_v1_pool_api_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_allstop_v1_pool_api_proto_goTypes = []any{
 	(*AuditRecordCopy)(nil),          // 0: allstop.v1.AuditRecordCopy
 	(*NodeSessionList)(nil),          // 1: allstop.v1.NodeSessionList
 	(*CoordinatedBuildsRequest)(nil), // 2: allstop.v1.CoordinatedBuildsRequest
 	(*SubmitBuildRequest)(nil),       // 3: allstop.v1.SubmitBuildRequest
 	(*BuildList)(nil),                // 4: allstop.v1.BuildList
-	(*RevocationList)(nil),           // 5: allstop.v1.RevocationList
-	(*NodeList)(nil),                 // 6: allstop.v1.NodeList
-	(*Tolerance)(nil),                // 7: allstop.v1.Tolerance
-	(*ControllerZone)(nil),           // 8: allstop.v1.ControllerZone
-	(*ControllerList)(nil),           // 9: allstop.v1.ControllerList
-	(*ControllerStatus)(nil),         // 10: allstop.v1.ControllerStatus
-	(*ControllerReport)(nil),         // 11: allstop.v1.ControllerReport
-	(*RequestStamp)(nil),             // 12: allstop.v1.RequestStamp
-	(*ShareBuildRequest)(nil),        // 13: allstop.v1.ShareBuildRequest
-	(*ShareBuildResponse)(nil),       // 14: allstop.v1.ShareBuildResponse
-	(*AuditRecord)(nil),              // 15: allstop.v1.AuditRecord
-	(*AuditRecordList)(nil),          // 16: allstop.v1.AuditRecordList
-	(*DrainNodeRequest)(nil),         // 17: allstop.v1.DrainNodeRequest
-	(*DrainProgressRequest)(nil),     // 18: allstop.v1.DrainProgressRequest
-	(*DrainNodeResponse)(nil),        // 19: allstop.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),        // 20: allstop.v1.RemoveNodeRequest
-	(*AddControllerRequest)(nil),     // 21: allstop.v1.AddControllerRequest
-	(*RemoveControllerRequest)(nil),  // 22: allstop.v1.RemoveControllerRequest
-	nil,                              // 23: allstop.v1.NodeSessionList.HealthStatesEntry
-	(*Program)(nil),                  // 24: allstop.v1.Program
-	(*BuildOptions)(nil),             // 25: allstop.v1.BuildOptions
-	(*BuildStatus)(nil),              // 26: allstop.v1.BuildStatus
-	(*Revocation)(nil),               // 27: allstop.v1.Revocation
+	(*PoolActivity)(nil),             // 5: allstop.v1.PoolActivity
+	(*RevocationList)(nil),           // 6: allstop.v1.RevocationList
+	(*NodeList)(nil),                 // 7: allstop.v1.NodeList
+	(*Tolerance)(nil),                // 8: allstop.v1.Tolerance
+	(*ControllerZone)(nil),           // 9: allstop.v1.ControllerZone
+	(*ControllerList)(nil),           // 10: allstop.v1.ControllerList
+	(*ControllerStatus)(nil),         // 11: allstop.v1.ControllerStatus
+	(*ControllerReport)(nil),         // 12: allstop.v1.ControllerReport
+	(*RequestStamp)(nil),             // 13: allstop.v1.RequestStamp
+	(*ShareBuildRequest)(nil),        // 14: allstop.v1.ShareBuildRequest
+	(*ShareBuildResponse)(nil),       // 15: allstop.v1.ShareBuildResponse
+	(*AuditRecord)(nil),              // 16: allstop.v1.AuditRecord
+	(*AuditRecordList)(nil),          // 17: allstop.v1.AuditRecordList
+	(*DrainNodeRequest)(nil),         // 18: allstop.v1.DrainNodeRequest
+	(*DrainProgressRequest)(nil),     // 19: allstop.v1.DrainProgressRequest
+	(*DrainNodeResponse)(nil),        // 20: allstop.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),        // 21: allstop.v1.RemoveNodeRequest
+	(*AddControllerRequest)(nil),     // 22: allstop.v1.AddControllerRequest
+	(*RemoveControllerRequest)(nil),  // 23: allstop.v1.RemoveControllerRequest
+	nil,                              // 24: allstop.v1.NodeSessionList.HealthStatesEntry
+	(*Program)(nil),                  // 25: allstop.v1.Program
+	(*BuildOptions)(nil),             // 26: allstop.v1.BuildOptions
+	(*BuildStatus)(nil),              // 27: allstop.v1.BuildStatus
 	(*NodeStatus)(nil),               // 28: allstop.v1.NodeStatus
-	(NodeHealth)(0),                  // 29: allstop.v1.NodeHealth
-	(*BuildRequest)(nil),             // 30: allstop.v1.BuildRequest
-	(*Empty)(nil),                    // 31: allstop.v1.Empty
-	(*DebugStateCopy)(nil),           // 32: allstop.v1.DebugStateCopy
+	(*Revocation)(nil),               // 29: allstop.v1.Revocation
+	(NodeHealth)(0),                  // 30: allstop.v1.NodeHealth
+	(*BuildRequest)(nil),             // 31: allstop.v1.BuildRequest
+	(*Empty)(nil),                    // 32: allstop.v1.Empty
+	(*Quota)(nil),                    // 33: allstop.v1.Quota
+	(*DebugStateCopy)(nil),           // 34: allstop.v1.DebugStateCopy
+	(*QuotaList)(nil),                // 35: allstop.v1.QuotaList
 }
 var file_allstop_v1_pool_api_proto_depIdxs = []int32{
-	15, // 0: allstop.v1.AuditRecordCopy.record:type_name -> allstop.v1.AuditRecord
-	12, // 1: allstop.v1.AuditRecordCopy.stamp:type_name -> allstop.v1.RequestStamp
-	23, // 2: allstop.v1.NodeSessionList.health_states:type_name -> allstop.v1.NodeSessionList.HealthStatesEntry
-	24, // 3: allstop.v1.SubmitBuildRequest.program:type_name -> allstop.v1.Program
-	25, // 4: allstop.v1.SubmitBuildRequest.options:type_name -> allstop.v1.BuildOptions
-	26, // 5: allstop.v1.BuildList.builds:type_name -> allstop.v1.BuildStatus
-	27, // 6: allstop.v1.RevocationList.revocations:type_name -> allstop.v1.Revocation
-	28, // 7: allstop.v1.NodeList.nodes:type_name -> allstop.v1.NodeStatus
-	7,  // 8: allstop.v1.NodeList.tolerance:type_name -> allstop.v1.Tolerance
-	10, // 9: allstop.v1.ControllerList.controllers:type_name -> allstop.v1.ControllerStatus
-	15, // 10: allstop.v1.AuditRecordList.records:type_name -> allstop.v1.AuditRecord
-	29, // 11: allstop.v1.NodeSessionList.HealthStatesEntry.value:type_name -> allstop.v1.NodeHealth
-	3,  // 12: allstop.v1.PoolService.SubmitBuild:input_type -> allstop.v1.SubmitBuildRequest
-	30, // 13: allstop.v1.PoolService.GetBuild:input_type -> allstop.v1.BuildRequest
-	30, // 14: allstop.v1.PoolService.LocateBuild:input_type -> allstop.v1.BuildRequest
-	31, // 15: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty
-	31, // 16: allstop.v1.PoolService.ListNodes:input_type -> allstop.v1.Empty
-	31, // 17: allstop.v1.PoolService.ListControllers:input_type -> allstop.v1.Empty
-	31, // 18: allstop.v1.PoolService.ListRevokedControllers:input_type -> allstop.v1.Empty
-	31, // 19: allstop.v1.PoolService.WatchController:input_type -> allstop.v1.Empty
-	31, // 20: allstop.v1.PoolService.CreateRequestStamp:input_type -> allstop.v1.Empty
-	13, // 21: allstop.v1.PoolService.ShareBuild:input_type -> allstop.v1.ShareBuildRequest
-	30, // 22: allstop.v1.PoolService.ListAuditRecords:input_type -> allstop.v1.BuildRequest
-	17, // 23: allstop.v1.AdministrationService.DrainNode:input_type -> allstop.v1.DrainNodeRequest
-	18, // 24: allstop.v1.AdministrationService.GetDrainProgress:input_type -> allstop.v1.DrainProgressRequest
-	20, // 25: allstop.v1.AdministrationService.RemoveNode:input_type -> allstop.v1.RemoveNodeRequest
-	27, // 26: allstop.v1.AdministrationService.RevokeCredential:input_type -> allstop.v1.Revocation
-	21, // 27: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
-	22, // 28: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
-	2,  // 29: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.CoordinatedBuildsRequest
-	30, // 30: allstop.v1.ControllerService.WaitForCoordinator:input_type -> allstop.v1.BuildRequest
-	31, // 31: allstop.v1.ControllerService.ListNodeSessions:input_type -> allstop.v1.Empty
-	31, // 32: allstop.v1.ControllerService.GetZone:input_type -> allstop.v1.Empty
-	32, // 33: allstop.v1.ControllerService.ExchangeDebugState:input_type -> allstop.v1.DebugStateCopy
-	0,  // 34: allstop.v1.ControllerService.StoreAuditRecord:input_type -> allstop.v1.AuditRecordCopy
-	0,  // 35: allstop.v1.ControllerService.ForwardAuditRecord:input_type -> allstop.v1.AuditRecordCopy
-	26, // 36: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
-	26, // 37: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
-	26, // 38: allstop.v1.PoolService.LocateBuild:output_type -> allstop.v1.BuildStatus
-	4,  // 39: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
-	6,  // 40: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
-	9,  // 41: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
-	5,  // 42: allstop.v1.PoolService.ListRevokedControllers:output_type -> allstop.v1.RevocationList
-	11, // 43: allstop.v1.PoolService.WatchController:output_type -> allstop.v1.ControllerReport
-	12, // 44: allstop.v1.PoolService.CreateRequestStamp:output_type -> allstop.v1.RequestStamp
-	14, // 45: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
-	16, // 46: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
-	19, // 47: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
-	19, // 48: allstop.v1.AdministrationService.GetDrainProgress:output_type -> allstop.v1.DrainNodeResponse
-	31, // 49: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
-	31, // 50: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
-	9,  // 51: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
-	9,  // 52: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
-	4,  // 53: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
-	31, // 54: allstop.v1.ControllerService.WaitForCoordinator:output_type -> allstop.v1.Empty
-	1,  // 55: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
-	8,  // 56: allstop.v1.ControllerService.GetZone:output_type -> allstop.v1.ControllerZone
-	32, // 57: allstop.v1.ControllerService.ExchangeDebugState:output_type -> allstop.v1.DebugStateCopy
-	31, // 58: allstop.v1.ControllerService.StoreAuditRecord:output_type -> allstop.v1.Empty
-	31, // 59: allstop.v1.ControllerService.ForwardAuditRecord:output_type -> allstop.v1.Empty
-	36, // [36:60] is the sub-list for method output_type
-	12, // [12:36] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	16, // 0: allstop.v1.AuditRecordCopy.record:type_name -> allstop.v1.AuditRecord
+	13, // 1: allstop.v1.AuditRecordCopy.stamp:type_name -> allstop.v1.RequestStamp
+	24, // 2: allstop.v1.NodeSessionList.health_states:type_name -> allstop.v1.NodeSessionList.HealthStatesEntry
+	25, // 3: allstop.v1.SubmitBuildRequest.program:type_name -> allstop.v1.Program
+	26, // 4: allstop.v1.SubmitBuildRequest.options:type_name -> allstop.v1.BuildOptions
+	27, // 5: allstop.v1.BuildList.builds:type_name -> allstop.v1.BuildStatus
+	27, // 6: allstop.v1.PoolActivity.builds:type_name -> allstop.v1.BuildStatus
+	28, // 7: allstop.v1.PoolActivity.nodes:type_name -> allstop.v1.NodeStatus
+	29, // 8: allstop.v1.RevocationList.revocations:type_name -> allstop.v1.Revocation
+	28, // 9: allstop.v1.NodeList.nodes:type_name -> allstop.v1.NodeStatus
+	8,  // 10: allstop.v1.NodeList.tolerance:type_name -> allstop.v1.Tolerance
+	11, // 11: allstop.v1.ControllerList.controllers:type_name -> allstop.v1.ControllerStatus
+	16, // 12: allstop.v1.AuditRecordList.records:type_name -> allstop.v1.AuditRecord
+	30, // 13: allstop.v1.NodeSessionList.HealthStatesEntry.value:type_name -> allstop.v1.NodeHealth
+	3,  // 14: allstop.v1.PoolService.SubmitBuild:input_type -> allstop.v1.SubmitBuildRequest
+	31, // 15: allstop.v1.PoolService.GetBuild:input_type -> allstop.v1.BuildRequest
+	31, // 16: allstop.v1.PoolService.LocateBuild:input_type -> allstop.v1.BuildRequest
+	32, // 17: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty
+	32, // 18: allstop.v1.PoolService.ListNodes:input_type -> allstop.v1.Empty
+	32, // 19: allstop.v1.PoolService.GetActivity:input_type -> allstop.v1.Empty
+	32, // 20: allstop.v1.PoolService.ListQuotas:input_type -> allstop.v1.Empty
+	32, // 21: allstop.v1.PoolService.ListControllers:input_type -> allstop.v1.Empty
+	32, // 22: allstop.v1.PoolService.ListRevokedControllers:input_type -> allstop.v1.Empty
+	32, // 23: allstop.v1.PoolService.WatchController:input_type -> allstop.v1.Empty
+	32, // 24: allstop.v1.PoolService.CreateRequestStamp:input_type -> allstop.v1.Empty
+	14, // 25: allstop.v1.PoolService.ShareBuild:input_type -> allstop.v1.ShareBuildRequest
+	31, // 26: allstop.v1.PoolService.ListAuditRecords:input_type -> allstop.v1.BuildRequest
+	18, // 27: allstop.v1.AdministrationService.DrainNode:input_type -> allstop.v1.DrainNodeRequest
+	19, // 28: allstop.v1.AdministrationService.GetDrainProgress:input_type -> allstop.v1.DrainProgressRequest
+	21, // 29: allstop.v1.AdministrationService.RemoveNode:input_type -> allstop.v1.RemoveNodeRequest
+	33, // 30: allstop.v1.AdministrationService.SetQuota:input_type -> allstop.v1.Quota
+	29, // 31: allstop.v1.AdministrationService.RevokeCredential:input_type -> allstop.v1.Revocation
+	22, // 32: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
+	23, // 33: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
+	2,  // 34: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.CoordinatedBuildsRequest
+	31, // 35: allstop.v1.ControllerService.WaitForCoordinator:input_type -> allstop.v1.BuildRequest
+	32, // 36: allstop.v1.ControllerService.ListNodeSessions:input_type -> allstop.v1.Empty
+	32, // 37: allstop.v1.ControllerService.GetZone:input_type -> allstop.v1.Empty
+	34, // 38: allstop.v1.ControllerService.ExchangeDebugState:input_type -> allstop.v1.DebugStateCopy
+	0,  // 39: allstop.v1.ControllerService.StoreAuditRecord:input_type -> allstop.v1.AuditRecordCopy
+	0,  // 40: allstop.v1.ControllerService.ForwardAuditRecord:input_type -> allstop.v1.AuditRecordCopy
+	27, // 41: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
+	27, // 42: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
+	27, // 43: allstop.v1.PoolService.LocateBuild:output_type -> allstop.v1.BuildStatus
+	4,  // 44: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
+	7,  // 45: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
+	5,  // 46: allstop.v1.PoolService.GetActivity:output_type -> allstop.v1.PoolActivity
+	35, // 47: allstop.v1.PoolService.ListQuotas:output_type -> allstop.v1.QuotaList
+	10, // 48: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
+	6,  // 49: allstop.v1.PoolService.ListRevokedControllers:output_type -> allstop.v1.RevocationList
+	12, // 50: allstop.v1.PoolService.WatchController:output_type -> allstop.v1.ControllerReport
+	13, // 51: allstop.v1.PoolService.CreateRequestStamp:output_type -> allstop.v1.RequestStamp
+	15, // 52: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
+	17, // 53: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
+	20, // 54: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
+	20, // 55: allstop.v1.AdministrationService.GetDrainProgress:output_type -> allstop.v1.DrainNodeResponse
+	32, // 56: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
+	32, // 57: allstop.v1.AdministrationService.SetQuota:output_type -> allstop.v1.Empty
+	32, // 58: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
+	10, // 59: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
+	10, // 60: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
+	4,  // 61: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
+	32, // 62: allstop.v1.ControllerService.WaitForCoordinator:output_type -> allstop.v1.Empty
+	1,  // 63: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
+	9,  // 64: allstop.v1.ControllerService.GetZone:output_type -> allstop.v1.ControllerZone
+	34, // 65: allstop.v1.ControllerService.ExchangeDebugState:output_type -> allstop.v1.DebugStateCopy
+	32, // 66: allstop.v1.ControllerService.StoreAuditRecord:output_type -> allstop.v1.Empty
+	32, // 67: allstop.v1.ControllerService.ForwardAuditRecord:output_type -> allstop.v1.Empty
+	41, // [41:68] is the sub-list for method output_type
+	14, // [14:41] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_api_proto_init() }
@@ -1560,13 +1630,14 @@ func file_allstop_v1_pool_api_proto_init() {
 	file_allstop_v1_interpreter_proto_init()
 	file_allstop_v1_membership_proto_init()
 	file_allstop_v1_pool_proto_init()
+	file_allstop_v1_quota_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_pool_api_proto_rawDesc), len(file_allstop_v1_pool_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

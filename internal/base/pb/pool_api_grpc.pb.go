@@ -26,6 +26,8 @@ const (
 	PoolService_LocateBuild_FullMethodName            = "/allstop.v1.PoolService/LocateBuild"
 	PoolService_ListBuilds_FullMethodName             = "/allstop.v1.PoolService/ListBuilds"
 	PoolService_ListNodes_FullMethodName              = "/allstop.v1.PoolService/ListNodes"
+	PoolService_GetActivity_FullMethodName            = "/allstop.v1.PoolService/GetActivity"
+	PoolService_ListQuotas_FullMethodName             = "/allstop.v1.PoolService/ListQuotas"
 	PoolService_ListControllers_FullMethodName        = "/allstop.v1.PoolService/ListControllers"
 	PoolService_ListRevokedControllers_FullMethodName = "/allstop.v1.PoolService/ListRevokedControllers"
 	PoolService_WatchController_FullMethodName        = "/allstop.v1.PoolService/WatchController"
@@ -47,6 +49,10 @@ type PoolServiceClient interface {
 	// Lists the builds of all users by id, without results, and with only the errors that the caller may read.
 	ListBuilds(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BuildList], error)
 	ListNodes(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeList, error)
+	// Returns what ListNodes and ListBuilds would, without the ended builds.
+	GetActivity(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*PoolActivity, error)
+	// Lists the default quota and that of the caller. An administrator gets those of all users who have a quota or a build.
+	ListQuotas(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*QuotaList, error)
 	ListControllers(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ControllerList, error)
 	// Does not wait for Raft. A client asks several controllers before it trusts any. An administrator gets all revocations.
 	ListRevokedControllers(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*RevocationList, error)
@@ -122,6 +128,26 @@ func (c *poolServiceClient) ListNodes(ctx context.Context, in *Empty, opts ...gr
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(NodeList)
 	err := c.cc.Invoke(ctx, PoolService_ListNodes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *poolServiceClient) GetActivity(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*PoolActivity, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PoolActivity)
+	err := c.cc.Invoke(ctx, PoolService_GetActivity_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *poolServiceClient) ListQuotas(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*QuotaList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(QuotaList)
+	err := c.cc.Invoke(ctx, PoolService_ListQuotas_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -210,6 +236,10 @@ type PoolServiceServer interface {
 	// Lists the builds of all users by id, without results, and with only the errors that the caller may read.
 	ListBuilds(*Empty, grpc.ServerStreamingServer[BuildList]) error
 	ListNodes(context.Context, *Empty) (*NodeList, error)
+	// Returns what ListNodes and ListBuilds would, without the ended builds.
+	GetActivity(context.Context, *Empty) (*PoolActivity, error)
+	// Lists the default quota and that of the caller. An administrator gets those of all users who have a quota or a build.
+	ListQuotas(context.Context, *Empty) (*QuotaList, error)
 	ListControllers(context.Context, *Empty) (*ControllerList, error)
 	// Does not wait for Raft. A client asks several controllers before it trusts any. An administrator gets all revocations.
 	ListRevokedControllers(context.Context, *Empty) (*RevocationList, error)
@@ -246,6 +276,12 @@ func (UnimplementedPoolServiceServer) ListBuilds(*Empty, grpc.ServerStreamingSer
 }
 func (UnimplementedPoolServiceServer) ListNodes(context.Context, *Empty) (*NodeList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListNodes not implemented")
+}
+func (UnimplementedPoolServiceServer) GetActivity(context.Context, *Empty) (*PoolActivity, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetActivity not implemented")
+}
+func (UnimplementedPoolServiceServer) ListQuotas(context.Context, *Empty) (*QuotaList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListQuotas not implemented")
 }
 func (UnimplementedPoolServiceServer) ListControllers(context.Context, *Empty) (*ControllerList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListControllers not implemented")
@@ -365,6 +401,42 @@ func _PoolService_ListNodes_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(PoolServiceServer).ListNodes(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _PoolService_GetActivity_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PoolServiceServer).GetActivity(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PoolService_GetActivity_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PoolServiceServer).GetActivity(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _PoolService_ListQuotas_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PoolServiceServer).ListQuotas(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PoolService_ListQuotas_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PoolServiceServer).ListQuotas(ctx, req.(*Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -494,6 +566,14 @@ var PoolService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _PoolService_ListNodes_Handler,
 		},
 		{
+			MethodName: "GetActivity",
+			Handler:    _PoolService_GetActivity_Handler,
+		},
+		{
+			MethodName: "ListQuotas",
+			Handler:    _PoolService_ListQuotas_Handler,
+		},
+		{
 			MethodName: "ListControllers",
 			Handler:    _PoolService_ListControllers_Handler,
 		},
@@ -533,6 +613,7 @@ const (
 	AdministrationService_DrainNode_FullMethodName        = "/allstop.v1.AdministrationService/DrainNode"
 	AdministrationService_GetDrainProgress_FullMethodName = "/allstop.v1.AdministrationService/GetDrainProgress"
 	AdministrationService_RemoveNode_FullMethodName       = "/allstop.v1.AdministrationService/RemoveNode"
+	AdministrationService_SetQuota_FullMethodName         = "/allstop.v1.AdministrationService/SetQuota"
 	AdministrationService_RevokeCredential_FullMethodName = "/allstop.v1.AdministrationService/RevokeCredential"
 	AdministrationService_AddController_FullMethodName    = "/allstop.v1.AdministrationService/AddController"
 	AdministrationService_RemoveController_FullMethodName = "/allstop.v1.AdministrationService/RemoveController"
@@ -550,6 +631,8 @@ type AdministrationServiceClient interface {
 	GetDrainProgress(ctx context.Context, in *DrainProgressRequest, opts ...grpc.CallOption) (*DrainNodeResponse, error)
 	// FAILED_PRECONDITION while the node's agent is connected, or a build uses the node and it is not dead.
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*Empty, error)
+	// Replaces the limits that the request has. A request without any removes the user's quota.
+	SetQuota(ctx context.Context, in *Quota, opts ...grpc.CallOption) (*Empty, error)
 	// Cannot be undone.
 	RevokeCredential(ctx context.Context, in *Revocation, opts ...grpc.CallOption) (*Empty, error)
 	// Returns once the controller, started without --bootstrap, has caught up and votes.
@@ -590,6 +673,16 @@ func (c *administrationServiceClient) RemoveNode(ctx context.Context, in *Remove
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, AdministrationService_RemoveNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *administrationServiceClient) SetQuota(ctx context.Context, in *Quota, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, AdministrationService_SetQuota_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -638,6 +731,8 @@ type AdministrationServiceServer interface {
 	GetDrainProgress(context.Context, *DrainProgressRequest) (*DrainNodeResponse, error)
 	// FAILED_PRECONDITION while the node's agent is connected, or a build uses the node and it is not dead.
 	RemoveNode(context.Context, *RemoveNodeRequest) (*Empty, error)
+	// Replaces the limits that the request has. A request without any removes the user's quota.
+	SetQuota(context.Context, *Quota) (*Empty, error)
 	// Cannot be undone.
 	RevokeCredential(context.Context, *Revocation) (*Empty, error)
 	// Returns once the controller, started without --bootstrap, has caught up and votes.
@@ -662,6 +757,9 @@ func (UnimplementedAdministrationServiceServer) GetDrainProgress(context.Context
 }
 func (UnimplementedAdministrationServiceServer) RemoveNode(context.Context, *RemoveNodeRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveNode not implemented")
+}
+func (UnimplementedAdministrationServiceServer) SetQuota(context.Context, *Quota) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetQuota not implemented")
 }
 func (UnimplementedAdministrationServiceServer) RevokeCredential(context.Context, *Revocation) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeCredential not implemented")
@@ -747,6 +845,24 @@ func _AdministrationService_RemoveNode_Handler(srv interface{}, ctx context.Cont
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdministrationService_SetQuota_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Quota)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdministrationServiceServer).SetQuota(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdministrationService_SetQuota_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdministrationServiceServer).SetQuota(ctx, req.(*Quota))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _AdministrationService_RevokeCredential_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Revocation)
 	if err := dec(in); err != nil {
@@ -819,6 +935,10 @@ var AdministrationService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RemoveNode",
 			Handler:    _AdministrationService_RemoveNode_Handler,
+		},
+		{
+			MethodName: "SetQuota",
+			Handler:    _AdministrationService_SetQuota_Handler,
 		},
 		{
 			MethodName: "RevokeCredential",

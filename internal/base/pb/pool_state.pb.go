@@ -50,6 +50,7 @@ type PoolCommand struct {
 	//	*PoolCommand_ConfirmHistory
 	//	*PoolCommand_AddKnownNames
 	//	*PoolCommand_DepartNode
+	//	*PoolCommand_SetQuota
 	Kind isPoolCommand_Kind `protobuf_oneof:"kind"`
 	// With add_marker, if all controllers have restarted: the build ids up to this one count as allocated.
 	LastBuild ids.Build `protobuf:"varint,30,opt,name=last_build,json=lastBuild" json:"last_build,omitempty"`
@@ -273,6 +274,15 @@ func (x *PoolCommand) GetDepartNode() *NodeDeparture {
 	return nil
 }
 
+func (x *PoolCommand) GetSetQuota() *Quota {
+	if x != nil {
+		if x, ok := x.Kind.(*PoolCommand_SetQuota); ok {
+			return x.SetQuota
+		}
+	}
+	return nil
+}
+
 func (x *PoolCommand) GetLastBuild() ids.Build {
 	if x != nil {
 		return x.LastBuild
@@ -397,6 +407,10 @@ type PoolCommand_DepartNode struct {
 	DepartNode *NodeDeparture `protobuf:"bytes,50,opt,name=depart_node,json=departNode,oneof"`
 }
 
+type PoolCommand_SetQuota struct {
+	SetQuota *Quota `protobuf:"bytes,80,opt,name=set_quota,json=setQuota,oneof"`
+}
+
 func (*PoolCommand_RegisterNode) isPoolCommand_Kind() {}
 
 func (*PoolCommand_DrainNode) isPoolCommand_Kind() {}
@@ -432,6 +446,8 @@ func (*PoolCommand_ConfirmHistory) isPoolCommand_Kind() {}
 func (*PoolCommand_AddKnownNames) isPoolCommand_Kind() {}
 
 func (*PoolCommand_DepartNode) isPoolCommand_Kind() {}
+
+func (*PoolCommand_SetQuota) isPoolCommand_Kind() {}
 
 type NameList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -611,8 +627,10 @@ type BuildSubmission struct {
 	MaxRunningBuilds uint32 `protobuf:"varint,4,opt,name=max_running_builds,json=maxRunningBuilds" json:"max_running_builds,omitempty"`
 	// Unless 0, bounds the programs of all unended builds, this one included.
 	MaxTotalProgramSize uint64 `protobuf:"varint,5,opt,name=max_total_program_size,json=maxTotalProgramSize" json:"max_total_program_size,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Sets AdmissionState.is_fair. The logs of 814fc310 and earlier releases lack it.
+	HasFairAdmission bool `protobuf:"varint,80,opt,name=has_fair_admission,json=hasFairAdmission" json:"has_fair_admission,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BuildSubmission) Reset() {
@@ -678,6 +696,13 @@ func (x *BuildSubmission) GetMaxTotalProgramSize() uint64 {
 		return x.MaxTotalProgramSize
 	}
 	return 0
+}
+
+func (x *BuildSubmission) GetHasFairAdmission() bool {
+	if x != nil {
+		return x.HasFairAdmission
+	}
+	return false
 }
 
 // CoordinatorAssignment starts the build's next term, unless its term differs from previous_term.
@@ -870,7 +895,10 @@ type PoolSnapshot struct {
 	// While the history was unconfirmed, a node was removed or returned without its saved history, so the confirmation skips build ids.
 	HasLostNodeHistory bool `protobuf:"varint,15,opt,name=has_lost_node_history,json=hasLostNodeHistory" json:"has_lost_node_history,omitempty"`
 	// The users who have sent a request, and their groups with the prefix @. Sorted.
-	KnownNames    []string `protobuf:"bytes,70,rep,name=known_names,json=knownNames" json:"known_names,omitempty"`
+	KnownNames []string        `protobuf:"bytes,70,rep,name=known_names,json=knownNames" json:"known_names,omitempty"`
+	Admission  *AdmissionState `protobuf:"bytes,80,opt,name=admission" json:"admission,omitempty"`
+	// Sorted by user.
+	Quotas        []*Quota `protobuf:"bytes,81,rep,name=quotas" json:"quotas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1017,12 +1045,90 @@ func (x *PoolSnapshot) GetKnownNames() []string {
 	return nil
 }
 
+func (x *PoolSnapshot) GetAdmission() *AdmissionState {
+	if x != nil {
+		return x.Admission
+	}
+	return nil
+}
+
+func (x *PoolSnapshot) GetQuotas() []*Quota {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
+}
+
+// AdmissionState is what the order of queued builds depends on, beside their records.
+type AdmissionState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unless it is set, builds start in the order of their ids.
+	IsFair bool `protobuf:"varint,1,opt,name=is_fair,json=isFair" json:"is_fair,omitempty"`
+	// The users with an unended build, by the time of their first submission or of the last start or end of one of their builds.
+	Users []string `protobuf:"bytes,2,rep,name=users" json:"users,omitempty"`
+	// How many builds of normal priority have started while one of low priority was queued, since the last of those started.
+	OvertakingCount uint32 `protobuf:"varint,3,opt,name=overtaking_count,json=overtakingCount" json:"overtaking_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AdmissionState) Reset() {
+	*x = AdmissionState{}
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdmissionState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdmissionState) ProtoMessage() {}
+
+func (x *AdmissionState) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdmissionState.ProtoReflect.Descriptor instead.
+func (*AdmissionState) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AdmissionState) GetIsFair() bool {
+	if x != nil {
+		return x.IsFair
+	}
+	return false
+}
+
+func (x *AdmissionState) GetUsers() []string {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+func (x *AdmissionState) GetOvertakingCount() uint32 {
+	if x != nil {
+		return x.OvertakingCount
+	}
+	return 0
+}
+
 var File_allstop_v1_pool_state_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/pool_state.proto\x12\n" +
-	"allstop.v1\x1a\x19allstop/v1/handover.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\"\x9c\v\n" +
+	"allstop.v1\x1a\x19allstop/v1/handover.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\x1a\x16allstop/v1/quota.proto\"\xce\v\n" +
 	"\vPoolCommand\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12=\n" +
@@ -1049,7 +1155,8 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\x0fconfirm_history\x18\x13 \x01(\bH\x00R\x0econfirmHistory\x12>\n" +
 	"\x0fadd_known_names\x18F \x01(\v2\x14.allstop.v1.NameListH\x00R\raddKnownNames\x12<\n" +
 	"\vdepart_node\x182 \x01(\v2\x19.allstop.v1.NodeDepartureH\x00R\n" +
-	"departNode\x12\x1d\n" +
+	"departNode\x120\n" +
+	"\tset_quota\x18P \x01(\v2\x11.allstop.v1.QuotaH\x00R\bsetQuota\x12\x1d\n" +
 	"\n" +
 	"last_build\x18\x1e \x01(\x04R\tlastBuild\x12(\n" +
 	"\x10is_group_restart\x18\x1f \x01(\bR\x0eisGroupRestart\x12\x1d\n" +
@@ -1070,13 +1177,14 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\tupload_id\x18\x02 \x01(\tR\buploadId\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\x04R\x05build\x12 \n" +
 	"\ftime_unix_ms\x18\x04 \x01(\x03R\n" +
-	"timeUnixMs\"\xe6\x01\n" +
+	"timeUnixMs\"\x94\x02\n" +
 	"\x0fBuildSubmission\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x128\n" +
 	"\arequest\x18\x02 \x01(\v2\x1e.allstop.v1.SubmitBuildRequestR\arequest\x12 \n" +
 	"\vcontrollers\x18\x03 \x03(\tR\vcontrollers\x12,\n" +
 	"\x12max_running_builds\x18\x04 \x01(\rR\x10maxRunningBuilds\x123\n" +
-	"\x16max_total_program_size\x18\x05 \x01(\x04R\x13maxTotalProgramSize\"t\n" +
+	"\x16max_total_program_size\x18\x05 \x01(\x04R\x13maxTotalProgramSize\x12,\n" +
+	"\x12has_fair_admission\x18P \x01(\bR\x10hasFairAdmission\"t\n" +
 	"\x15CoordinatorAssignment\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12#\n" +
 	"\rprevious_term\x18\x02 \x01(\x04R\fpreviousTerm\x12 \n" +
@@ -1086,7 +1194,7 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\x04user\x18\x02 \x01(\tR\x04user\"u\n" +
 	"\vBuildExpiry\x12/\n" +
 	"\x14ended_before_unix_ms\x18\x01 \x01(\x03R\x11endedBeforeUnixMs\x125\n" +
-	"\x17reserved_before_unix_ms\x18\x02 \x01(\x03R\x14reservedBeforeUnixMs\"\xfb\x05\n" +
+	"\x17reserved_before_unix_ms\x18\x02 \x01(\x03R\x14reservedBeforeUnixMs\"\xe0\x06\n" +
 	"\fPoolSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1107,7 +1215,13 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\x16is_history_unconfirmed\x18\x0e \x01(\bR\x14isHistoryUnconfirmed\x121\n" +
 	"\x15has_lost_node_history\x18\x0f \x01(\bR\x12hasLostNodeHistory\x12\x1f\n" +
 	"\vknown_names\x18F \x03(\tR\n" +
-	"knownNamesB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"knownNames\x128\n" +
+	"\tadmission\x18P \x01(\v2\x1a.allstop.v1.AdmissionStateR\tadmission\x12)\n" +
+	"\x06quotas\x18Q \x03(\v2\x11.allstop.v1.QuotaR\x06quotas\"j\n" +
+	"\x0eAdmissionState\x12\x17\n" +
+	"\ais_fair\x18\x01 \x01(\bR\x06isFair\x12\x14\n" +
+	"\x05users\x18\x02 \x03(\tR\x05users\x12)\n" +
+	"\x10overtaking_count\x18\x03 \x01(\rR\x0fovertakingCountB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_pool_state_proto_rawDescOnce sync.Once
@@ -1121,7 +1235,7 @@ func file_allstop_v1_pool_state_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_pool_state_proto_rawDescData
 }
 
-var file_allstop_v1_pool_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_allstop_v1_pool_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_allstop_v1_pool_state_proto_goTypes = []any{
 	(*PoolCommand)(nil),             // 0: allstop.v1.PoolCommand
 	(*NameList)(nil),                // 1: allstop.v1.NameList
@@ -1132,52 +1246,57 @@ var file_allstop_v1_pool_state_proto_goTypes = []any{
 	(*QueuedBuildCancellation)(nil), // 6: allstop.v1.QueuedBuildCancellation
 	(*BuildExpiry)(nil),             // 7: allstop.v1.BuildExpiry
 	(*PoolSnapshot)(nil),            // 8: allstop.v1.PoolSnapshot
-	(*NodeRecord)(nil),              // 9: allstop.v1.NodeRecord
-	(*DrainNodeRequest)(nil),        // 10: allstop.v1.DrainNodeRequest
-	(*RemoveNodeRequest)(nil),       // 11: allstop.v1.RemoveNodeRequest
-	(*BuildUpdate)(nil),             // 12: allstop.v1.BuildUpdate
-	(*ShareBuildRequest)(nil),       // 13: allstop.v1.ShareBuildRequest
-	(*Revocation)(nil),              // 14: allstop.v1.Revocation
-	(*AuditRecordList)(nil),         // 15: allstop.v1.AuditRecordList
-	(*AuditRecord)(nil),             // 16: allstop.v1.AuditRecord
-	(*NodeDeparture)(nil),           // 17: allstop.v1.NodeDeparture
-	(*RequestStamp)(nil),            // 18: allstop.v1.RequestStamp
-	(*SubmitBuildRequest)(nil),      // 19: allstop.v1.SubmitBuildRequest
-	(*BuildRecord)(nil),             // 20: allstop.v1.BuildRecord
-	(*HistoryMarker)(nil),           // 21: allstop.v1.HistoryMarker
+	(*AdmissionState)(nil),          // 9: allstop.v1.AdmissionState
+	(*NodeRecord)(nil),              // 10: allstop.v1.NodeRecord
+	(*DrainNodeRequest)(nil),        // 11: allstop.v1.DrainNodeRequest
+	(*RemoveNodeRequest)(nil),       // 12: allstop.v1.RemoveNodeRequest
+	(*BuildUpdate)(nil),             // 13: allstop.v1.BuildUpdate
+	(*ShareBuildRequest)(nil),       // 14: allstop.v1.ShareBuildRequest
+	(*Revocation)(nil),              // 15: allstop.v1.Revocation
+	(*AuditRecordList)(nil),         // 16: allstop.v1.AuditRecordList
+	(*AuditRecord)(nil),             // 17: allstop.v1.AuditRecord
+	(*NodeDeparture)(nil),           // 18: allstop.v1.NodeDeparture
+	(*Quota)(nil),                   // 19: allstop.v1.Quota
+	(*RequestStamp)(nil),            // 20: allstop.v1.RequestStamp
+	(*SubmitBuildRequest)(nil),      // 21: allstop.v1.SubmitBuildRequest
+	(*BuildRecord)(nil),             // 22: allstop.v1.BuildRecord
+	(*HistoryMarker)(nil),           // 23: allstop.v1.HistoryMarker
 }
 var file_allstop_v1_pool_state_proto_depIdxs = []int32{
-	9,  // 0: allstop.v1.PoolCommand.register_node:type_name -> allstop.v1.NodeRecord
-	10, // 1: allstop.v1.PoolCommand.drain_node:type_name -> allstop.v1.DrainNodeRequest
-	11, // 2: allstop.v1.PoolCommand.remove_node:type_name -> allstop.v1.RemoveNodeRequest
+	10, // 0: allstop.v1.PoolCommand.register_node:type_name -> allstop.v1.NodeRecord
+	11, // 1: allstop.v1.PoolCommand.drain_node:type_name -> allstop.v1.DrainNodeRequest
+	12, // 2: allstop.v1.PoolCommand.remove_node:type_name -> allstop.v1.RemoveNodeRequest
 	3,  // 3: allstop.v1.PoolCommand.reserve_build:type_name -> allstop.v1.BuildReservation
 	4,  // 4: allstop.v1.PoolCommand.submit_build:type_name -> allstop.v1.BuildSubmission
 	5,  // 5: allstop.v1.PoolCommand.assign_coordinator:type_name -> allstop.v1.CoordinatorAssignment
-	12, // 6: allstop.v1.PoolCommand.update_build:type_name -> allstop.v1.BuildUpdate
+	13, // 6: allstop.v1.PoolCommand.update_build:type_name -> allstop.v1.BuildUpdate
 	6,  // 7: allstop.v1.PoolCommand.cancel_queued_build:type_name -> allstop.v1.QueuedBuildCancellation
-	13, // 8: allstop.v1.PoolCommand.share_build:type_name -> allstop.v1.ShareBuildRequest
+	14, // 8: allstop.v1.PoolCommand.share_build:type_name -> allstop.v1.ShareBuildRequest
 	7,  // 9: allstop.v1.PoolCommand.expire_builds:type_name -> allstop.v1.BuildExpiry
-	14, // 10: allstop.v1.PoolCommand.revoke:type_name -> allstop.v1.Revocation
-	15, // 11: allstop.v1.PoolCommand.audit:type_name -> allstop.v1.AuditRecordList
-	16, // 12: allstop.v1.PoolCommand.withdraw_audit_record:type_name -> allstop.v1.AuditRecord
+	15, // 10: allstop.v1.PoolCommand.revoke:type_name -> allstop.v1.Revocation
+	16, // 11: allstop.v1.PoolCommand.audit:type_name -> allstop.v1.AuditRecordList
+	17, // 12: allstop.v1.PoolCommand.withdraw_audit_record:type_name -> allstop.v1.AuditRecord
 	1,  // 13: allstop.v1.PoolCommand.add_known_names:type_name -> allstop.v1.NameList
-	17, // 14: allstop.v1.PoolCommand.depart_node:type_name -> allstop.v1.NodeDeparture
-	16, // 15: allstop.v1.PoolCommand.audit_record:type_name -> allstop.v1.AuditRecord
-	2,  // 16: allstop.v1.PoolCommand.request:type_name -> allstop.v1.StampedRequest
-	18, // 17: allstop.v1.StampedRequest.stamp:type_name -> allstop.v1.RequestStamp
-	19, // 18: allstop.v1.BuildSubmission.request:type_name -> allstop.v1.SubmitBuildRequest
-	9,  // 19: allstop.v1.PoolSnapshot.nodes:type_name -> allstop.v1.NodeRecord
-	3,  // 20: allstop.v1.PoolSnapshot.reservations:type_name -> allstop.v1.BuildReservation
-	20, // 21: allstop.v1.PoolSnapshot.builds:type_name -> allstop.v1.BuildRecord
-	14, // 22: allstop.v1.PoolSnapshot.revocations:type_name -> allstop.v1.Revocation
-	16, // 23: allstop.v1.PoolSnapshot.audit_records:type_name -> allstop.v1.AuditRecord
-	21, // 24: allstop.v1.PoolSnapshot.markers:type_name -> allstop.v1.HistoryMarker
-	2,  // 25: allstop.v1.PoolSnapshot.requests:type_name -> allstop.v1.StampedRequest
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	18, // 14: allstop.v1.PoolCommand.depart_node:type_name -> allstop.v1.NodeDeparture
+	19, // 15: allstop.v1.PoolCommand.set_quota:type_name -> allstop.v1.Quota
+	17, // 16: allstop.v1.PoolCommand.audit_record:type_name -> allstop.v1.AuditRecord
+	2,  // 17: allstop.v1.PoolCommand.request:type_name -> allstop.v1.StampedRequest
+	20, // 18: allstop.v1.StampedRequest.stamp:type_name -> allstop.v1.RequestStamp
+	21, // 19: allstop.v1.BuildSubmission.request:type_name -> allstop.v1.SubmitBuildRequest
+	10, // 20: allstop.v1.PoolSnapshot.nodes:type_name -> allstop.v1.NodeRecord
+	3,  // 21: allstop.v1.PoolSnapshot.reservations:type_name -> allstop.v1.BuildReservation
+	22, // 22: allstop.v1.PoolSnapshot.builds:type_name -> allstop.v1.BuildRecord
+	15, // 23: allstop.v1.PoolSnapshot.revocations:type_name -> allstop.v1.Revocation
+	17, // 24: allstop.v1.PoolSnapshot.audit_records:type_name -> allstop.v1.AuditRecord
+	23, // 25: allstop.v1.PoolSnapshot.markers:type_name -> allstop.v1.HistoryMarker
+	2,  // 26: allstop.v1.PoolSnapshot.requests:type_name -> allstop.v1.StampedRequest
+	9,  // 27: allstop.v1.PoolSnapshot.admission:type_name -> allstop.v1.AdmissionState
+	19, // 28: allstop.v1.PoolSnapshot.quotas:type_name -> allstop.v1.Quota
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_state_proto_init() }
@@ -1189,6 +1308,7 @@ func file_allstop_v1_pool_state_proto_init() {
 	file_allstop_v1_membership_proto_init()
 	file_allstop_v1_pool_proto_init()
 	file_allstop_v1_pool_api_proto_init()
+	file_allstop_v1_quota_proto_init()
 	file_allstop_v1_pool_state_proto_msgTypes[0].OneofWrappers = []any{
 		(*PoolCommand_RegisterNode)(nil),
 		(*PoolCommand_DrainNode)(nil),
@@ -1208,6 +1328,7 @@ func file_allstop_v1_pool_state_proto_init() {
 		(*PoolCommand_ConfirmHistory)(nil),
 		(*PoolCommand_AddKnownNames)(nil),
 		(*PoolCommand_DepartNode)(nil),
+		(*PoolCommand_SetQuota)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1215,7 +1336,7 @@ func file_allstop_v1_pool_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_pool_state_proto_rawDesc), len(file_allstop_v1_pool_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -78,12 +78,21 @@ func (m *NodeLoad) CloneVT() *NodeLoad {
 	r.BuildCount = m.BuildCount
 	r.Impairment = m.Impairment.CloneVT()
 	r.FreeSlots = m.FreeSlots.CloneVT()
+	r.LowSlotDemand = m.LowSlotDemand
+	r.LowBuildCount = m.LowBuildCount
 	if rhs := m.UserDemands; rhs != nil {
 		tmpContainer := make(map[string]float32, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v
 		}
 		r.UserDemands = tmpContainer
+	}
+	if rhs := m.SlotUses; rhs != nil {
+		tmpContainer := make([]*SlotUse, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.SlotUses = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -96,6 +105,26 @@ func (m *NodeLoad) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *SlotUse) CloneVT() *SlotUse {
+	if m == nil {
+		return (*SlotUse)(nil)
+	}
+	r := new(SlotUse)
+	r.Build = m.Build
+	r.RunningCount = m.RunningCount
+	r.QueuedCount = m.QueuedCount
+	r.YieldedCount = m.YieldedCount
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SlotUse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *FreeSlots) CloneVT() *FreeSlots {
 	if m == nil {
 		return (*FreeSlots)(nil)
@@ -103,6 +132,7 @@ func (m *FreeSlots) CloneVT() *FreeSlots {
 	r := new(FreeSlots)
 	r.Count = m.Count
 	r.Version = m.Version
+	r.YieldableCount = m.YieldableCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -296,11 +326,62 @@ func (this *NodeLoad) EqualVT(that *NodeLoad) bool {
 			return false
 		}
 	}
+	if this.LowSlotDemand != that.LowSlotDemand {
+		return false
+	}
+	if this.LowBuildCount != that.LowBuildCount {
+		return false
+	}
+	if len(this.SlotUses) != len(that.SlotUses) {
+		return false
+	}
+	for i, vx := range this.SlotUses {
+		vy := that.SlotUses[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &SlotUse{}
+			}
+			if q == nil {
+				q = &SlotUse{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *NodeLoad) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*NodeLoad)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SlotUse) EqualVT(that *SlotUse) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Build != that.Build {
+		return false
+	}
+	if this.RunningCount != that.RunningCount {
+		return false
+	}
+	if this.QueuedCount != that.QueuedCount {
+		return false
+	}
+	if this.YieldedCount != that.YieldedCount {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SlotUse) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SlotUse)
 	if !ok {
 		return false
 	}
@@ -316,6 +397,9 @@ func (this *FreeSlots) EqualVT(that *FreeSlots) bool {
 		return false
 	}
 	if this.Version != that.Version {
+		return false
+	}
+	if this.YieldableCount != that.YieldableCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

@@ -53,6 +53,7 @@ func newCoordinatorSet(ctx context.Context, controllerName string, create func(*
 }
 
 func (c *controller) newCoordinator(record *pb.BuildRecord) *coordinator.Coordinator {
+	recordAdmission(record)
 	return coordinator.New(coordinator.Config{
 		Record: record, Pool: c, Artifacts: c.artifacts, MaxStopDuration: c.config.MaxStopDuration, MaxClientSilence: c.config.MaxClientSilence,
 		DebugCopies: debugCopyStore{c, record.Id, record.Term}, HandleConfirmedEnd: func() { c.markEndConfirmed(record.Id) },

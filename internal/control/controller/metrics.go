@@ -45,6 +45,7 @@ var (
 func (c *controller) runGauges(ctx context.Context) {
 	for {
 		c.sampleGauges()
+		c.sampleDemand(gaugeInterval)
 		if !wakeup.SleepFor(ctx, gaugeInterval) {
 			return
 		}

@@ -135,12 +135,20 @@ func (c *controller) ReserveBuild(ctx context.Context, user identity.Identity, u
 	if build, found := c.state.FindReservation(user.Name, uploadID); found {
 		return build, nil
 	}
-	if err := c.confirmHistory(ctx); err != nil {
+	if err := c.checkNewBuild(ctx, user); err != nil {
 		return 0, err
 	}
 	reservation := &pb.BuildReservation{Owner: user.Name, UploadId: uploadID}
 	result, err := c.applyClientCommand(ctx, &pb.PoolCommand{Kind: &pb.PoolCommand_ReserveBuild{ReserveBuild: reservation}})
 	return result.Build, err
+}
+
+// checkNewBuild precedes the allocation of a build id for user.
+func (c *controller) checkNewBuild(ctx context.Context, user identity.Identity) error {
+	if err := c.confirmHistory(ctx); err != nil {
+		return err
+	}
+	return c.checkStoredSize(ctx, user.Name)
 }
 
 // confirmHistory precedes the allocation of a build id, so that controllers accept no build while a live node knows that their state is old.

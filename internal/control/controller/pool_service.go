@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"google.golang.org/grpc"
@@ -60,6 +61,7 @@ func (s *poolService) SubmitBuild(ctx context.Context, request *pb.SubmitBuildRe
 		Controllers:         c.listCoordinatorCandidates(raftStatus),
 		MaxRunningBuilds:    uint32(c.config.MaxRunningBuilds),
 		MaxTotalProgramSize: maxTotalProgramSize,
+		HasFairAdmission:    true,
 	}}})
 	record := cmp.Or(result.Record, s.findSubmittedBuild(user, request.UploadId))
 	if record == nil {
@@ -94,7 +96,7 @@ func (s *poolService) checkSubmission(ctx context.Context, user identity.Identit
 	case request.Program.Workspace == nil && found:
 		return nil
 	case request.Program.Workspace == nil:
-		return s.controller.confirmHistory(ctx)
+		return s.controller.checkNewBuild(ctx, user)
 	case !found:
 		return status.Errorf(codes.FailedPrecondition, "upload %q of the workspace is unknown or has expired; run the build again", request.UploadId)
 	}
@@ -161,6 +163,16 @@ func (s *poolService) ListNodes(ctx context.Context, _ *pb.Empty) (*pb.NodeList,
 	}
 	nodes := s.controller.describeNodes(ctx)
 	return &pb.NodeList{Nodes: nodes, Tolerance: membership.ComputeTolerance(nodes, s.controller.listControllers().Controllers)}, nil
+}
+
+func (s *poolService) GetActivity(ctx context.Context, _ *pb.Empty) (*pb.PoolActivity, error) {
+	c := s.controller
+	if _, err := c.synchronizeForUser(ctx); err != nil {
+		return nil, err
+	}
+	// A coordinator knows of the end of its build before Raft does, and that end has the result.
+	builds := slices.DeleteFunc(c.describeBuilds(ctx, c.state.ListUnendedBuilds()...), func(build *pb.BuildStatus) bool { return build.End != nil })
+	return &pb.PoolActivity{Builds: builds, Nodes: c.describeNodes(ctx)}, nil
 }
 
 func (s *poolService) ListControllers(ctx context.Context, _ *pb.Empty) (*pb.ControllerList, error) {

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
@@ -13,13 +14,20 @@ import (
 // or reports that the coordinator has not answered.
 func (c *controller) describeBuilds(ctx context.Context, records ...*pb.BuildRecord) []*pb.BuildStatus {
 	remoteStatuses := c.fetchRemoteStatuses(ctx, records)
-	statuses := make([]*pb.BuildStatus, len(records))
+	statuses, positions := make([]*pb.BuildStatus, len(records)), map[ids.Build]uint32{}
+	if slices.ContainsFunc(records, (*pb.BuildRecord).GetQueued) {
+		for index, record := range c.state.ListQueuedBuilds() {
+			positions[record.Id] = uint32(index + 1)
+		}
+	}
 	for index, record := range records {
 		if buildStatus := remoteStatuses[record.Id]; buildStatus != nil {
 			statuses[index] = buildStatus
 			continue
 		}
-		statuses[index] = c.describeBuild(record)
+		if statuses[index] = c.describeBuild(record); record.Queued {
+			statuses[index].QueuePosition = positions[record.Id]
+		}
 		if isRunning(record) && c.coordinators.findCoordinator(record) == nil {
 			statuses[index].WaitingReason = fmt.Sprintf("its coordinator on %s does not answer", record.Coordinator)
 		}
@@ -37,6 +45,8 @@ func (c *controller) describeBuild(record *pb.BuildRecord) *pb.BuildStatus {
 		buildStatus.State, buildStatus.WaitingReason = pb.BuildState_BUILD_STATE_QUEUED, "queued, because the pool is at its limit of running builds"
 		if c.state.IsHistoryUnconfirmed() {
 			buildStatus.WaitingReason = "queued, because the controllers have restarted and wait for the nodes"
+		} else if buildStatus.IsLowPriority {
+			buildStatus.WaitingReason += ", and those of normal priority go first"
 		}
 	}
 	return buildStatus

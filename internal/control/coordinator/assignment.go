@@ -39,7 +39,8 @@ func appendShardField(buffer []byte, record *pb.Shard) []byte {
 }
 
 // newFrame returns the assignment for node. It is only for encoding, which must precede the next call.
-func (e *assignmentEncoder) newFrame(node ids.Node, program *pb.Program) *pb.ControllerFrame {
+// build is nil unless this is the first assignment of a node session.
+func (e *assignmentEncoder) newFrame(node ids.Node, build *pb.BuildRecord) *pb.ControllerFrame {
 	e.buffer = e.buffer[:0]
 	offset, isUrgent := 0, false
 	for _, index := range e.indexesByOwner[node] {
@@ -48,7 +49,7 @@ func (e *assignmentEncoder) newFrame(node ids.Node, program *pb.Program) *pb.Con
 		offset = e.offsets[index+1]
 	}
 	e.buffer = append(e.buffer, e.summaries[offset:]...)
-	assignment := &pb.Assignment{Program: program, IsUrgent: isUrgent, DirectiveSequence: e.directiveSequence}
+	assignment := &pb.Assignment{Program: build.GetProgram(), IsLowPriority: build.GetOptions().GetIsLowPriority(), IsUrgent: isUrgent, DirectiveSequence: e.directiveSequence}
 	// An encoder copies unknown fields verbatim, and the node decodes these as Assignment.shards.
 	assignment.ProtoReflect().SetUnknown(e.buffer)
 	return &pb.ControllerFrame{Kind: &pb.ControllerFrame_Assignment{Assignment: assignment}}

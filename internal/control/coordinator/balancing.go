@@ -20,6 +20,16 @@ const reservationTimeout = 200 * time.Millisecond
 type slotTable struct {
 	nodes  map[ids.Node]*nodeSlots
 	shards []shardSlots
+	// isLowPriority is that of the build.
+	isLowPriority bool
+}
+
+// countFreeSlots returns the number of slots that a build with that priority would get at once.
+func countFreeSlots(free *pb.FreeSlots, isLowPriority bool) uint32 {
+	if isLowPriority {
+		return free.GetCount()
+	}
+	return free.GetCount() + free.GetYieldableCount()
 }
 
 // nodeSlots is the last slot status of a node, adjusted for the moves that were ordered since.
@@ -72,7 +82,7 @@ func (t *slotTable) applyHeartbeats(nodes nodeIndex) {
 		if node.status = status; !isUsable(status) || status.Impairment != nil {
 			node.status = nil
 		} else if free := status.Load.GetFreeSlots(); free.GetVersion() > node.version {
-			node.version, node.freeCount = free.Version, free.Count
+			node.version, node.freeCount = free.Version, countFreeSlots(free, t.isLowPriority)
 		}
 	}
 }
@@ -80,7 +90,7 @@ func (t *slotTable) applyHeartbeats(nodes nodeIndex) {
 func (t *slotTable) applyStatus(name ids.Node, status *pb.SlotStatus) {
 	if node := t.nodes[name]; node != nil {
 		*node = nodeSlots{
-			status: node.status, version: status.FreeSlots.GetVersion(), freeCount: status.FreeSlots.GetCount(),
+			status: node.status, version: status.FreeSlots.GetVersion(), freeCount: countFreeSlots(status.FreeSlots, t.isLowPriority),
 			movableCounts: status.MovableCounts, maxPriority: status.MaxPriority,
 		}
 	}

@@ -144,6 +144,7 @@ func New(config Config) *Coordinator {
 		termination:        newTerminationDetector(),
 		log:                newBuildLog(config.Record),
 		trace:              trace.NewCollector(config.Record.TraceSegments),
+		slots:              slotTable{isLowPriority: config.Record.Options.GetIsLowPriority()},
 	}
 	// A stop may come before any node has received main, in any term. If main has ended, the state of its shard says so.
 	mainShard := findMainShard(config.Record.Shards)

@@ -41,7 +41,7 @@ func (c *Coordinator) resendState(node ids.Node) {
 		// The sequences of a restarted node are lower if its wall clock was set back.
 		m.eventSequence, m.heldReport = 0, nil
 		c.requestMissingCutPart(node, m)
-		c.sendFrame(newAssignmentEncoder(c.shards, c.debug.GetSequence()).newFrame(node, c.record.Program), node)
+		c.sendFrame(newAssignmentEncoder(c.shards, c.debug.GetSequence()).newFrame(node, c.record), node)
 		c.refreshTopology(c.pool.ListNodes())
 		c.debug.HandleSessionStart(node, time.Now())
 	case len(c.shards) > 0:
@@ -123,7 +123,7 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 	for name := range owners {
 		if c.members[name] == nil {
 			c.members[name] = &member{}
-			c.sendFrame(table.newFrame(name, c.record.Program), name)
+			c.sendFrame(table.newFrame(name, c.record), name)
 		}
 	}
 	c.slots.setShards(shards)

@@ -42,7 +42,7 @@ func (c *Coordinator) runPlacement(ctx context.Context) {
 		lastThreadID:  max(ids.Thread(c.record.ThreadIdLimit), ids.MainThread),
 		threadIDLimit: ids.Thread(c.record.ThreadIdLimit),
 	}
-	p.planner.waitsForLabels = c.restartsLostThreads()
+	p.planner.waitsForLabels, p.planner.isLowPriority = c.restartsLostThreads(), c.record.Options.GetIsLowPriority()
 	p.workspace.startSearch(ctx, c)
 	ticks := time.Tick(placementInterval)
 	for p.runRound(ctx) == nil {

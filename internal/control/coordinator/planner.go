@@ -13,6 +13,8 @@ import (
 type planner struct {
 	// maxNodeCount is the build's --max-nodes, or 0.
 	maxNodeCount int
+	// isLowPriority is that of the build.
+	isLowPriority bool
 	// waitsForLabels is set if the client has checked the labels of the threads, so that only a loss can leave them without a registered node.
 	waitsForLabels bool
 	// cursors holds, for each selector, the position of the round robin over its shards.

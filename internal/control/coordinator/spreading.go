@@ -35,10 +35,19 @@ func (p *plan) listCandidates(selector map[string]string) []candidate {
 	candidates := make([]candidate, len(nodes))
 	for index, nodeIndex := range rand.Perm(len(nodes)) {
 		node := nodes[nodeIndex]
-		load := float64(node.Load.GetSlotDemand()+node.Load.GetBuildCount()) / float64(max(node.Record.Slots, 1))
-		candidates[index] = candidate{node, p.nodes.getStability(node), p.shardCounts[node.Record.Peer.Name], load}
+		candidates[index] = candidate{node, p.nodes.getStability(node), p.shardCounts[node.Record.Peer.Name], p.computeLoad(node)}
 	}
 	return candidates
+}
+
+// computeLoad returns the load of node for each of its slots. For a build of normal priority,
+// all work of low priority counts as less than one slot, and so only breaks ties.
+func (p *planner) computeLoad(node *pb.NodeStatus) float64 {
+	load := float64(node.Load.GetSlotDemand() + node.Load.GetBuildCount())
+	if lowLoad := float64(node.Load.GetLowSlotDemand() + node.Load.GetLowBuildCount()); !p.isLowPriority {
+		load += lowLoad/(lowLoad+1) - lowLoad
+	}
+	return load / float64(max(node.Record.Slots, 1))
 }
 
 // chooseOwner returns a node for one shard, or nil. It picks at random from the least loaded quarter
@@ -147,7 +156,7 @@ func (p *plan) growShards(demand shortage) (added, rotation []uint32) {
 		case node.Impairment != nil:
 			return 0
 		}
-		return int(node.Load.GetFreeSlots().GetCount())
+		return int(countFreeSlots(node.Load.GetFreeSlots(), p.isLowPriority))
 	}
 	candidates = slices.DeleteFunc(candidates, func(node candidate) bool { return countThreads(node) == 0 })
 	slices.SortFunc(candidates, func(left, right candidate) int {

@@ -17,7 +17,7 @@ func describeBuild(record *pb.BuildRecord, end *pb.BuildEnd) *pb.BuildStatus {
 	return &pb.BuildStatus{
 		Build: record.Id, Name: record.Name, Owner: record.Owner, SubmitTimeUnixMs: record.SubmitTimeUnixMs, Coordinator: record.Coordinator,
 		State: cmp.Or(end.GetState(), pb.BuildState_BUILD_STATE_RUNNING), End: end, EndedThreadCount: end.GetThreadCount(),
-		ClientKeyDigest: record.Options.GetClientKeyDigest(),
+		ClientKeyDigest: record.Options.GetClientKeyDigest(), IsLowPriority: record.Options.GetIsLowPriority(),
 	}
 }
 

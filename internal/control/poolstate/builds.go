@@ -79,8 +79,8 @@ func (s *State) submitBuild(submission *pb.BuildSubmission, timeUnixMs int64) (*
 	if !isReserved && request.Program.GetWorkspace() != nil {
 		return nil, fmt.Errorf("%w: upload %q of the workspace is unknown or has expired; run the build again", ErrConflict, request.UploadId)
 	}
-	if queuedCount := len(s.unended) - int(submission.MaxRunningBuilds); queuedCount >= limits.QueuedBuildCount {
-		return nil, fmt.Errorf("%w: %d builds are queued, and the limit is %d", ErrLimit, queuedCount, limits.QueuedBuildCount)
+	if err := s.checkQueueLimits(submission); err != nil {
+		return nil, err
 	}
 	if err := s.checkTotalProgramSize(request, submission.MaxTotalProgramSize); err != nil {
 		return nil, err
@@ -90,6 +90,7 @@ func (s *State) submitBuild(submission *pb.BuildSubmission, timeUnixMs int64) (*
 		return nil, err
 	}
 	s.maxRunningBuilds = submission.MaxRunningBuilds
+	s.recordSubmission(submission)
 	s.storeBuild(&pb.BuildRecord{
 		Id:               build,
 		Owner:            submission.Owner,
@@ -118,20 +119,6 @@ func (s *State) checkTotalProgramSize(request *pb.SubmitBuildRequest, limit uint
 		return fmt.Errorf("%w: the programs of the queued and running builds would have %d bytes, and the limit is %d; wait for some to end", ErrLimit, size, limit)
 	}
 	return nil
-}
-
-// admitBuilds starts queued builds, in order of their ids, up to the limit of running builds.
-func (s *State) admitBuilds() {
-	if s.isHistoryUnconfirmed {
-		return
-	}
-	queued := slices.DeleteFunc(listValues(s.unended), func(record *pb.BuildRecord) bool { return !record.Queued })
-	freeCount := int(s.maxRunningBuilds) - (len(s.unended) - len(queued))
-	for _, record := range queued[:max(0, min(freeCount, len(queued)))] {
-		record = copyRecord(record)
-		record.Queued = false
-		s.storeBuild(record)
-	}
 }
 
 // chooseCoordinator returns the first of controllers, which is not empty, with the fewest unended builds.
@@ -261,9 +248,11 @@ func mergeShards(table, changed []*pb.Shard) ([]*pb.Shard, error) {
 func (s *State) endBuild(record *pb.BuildRecord, end *pb.BuildEnd, timeUnixMs int64) {
 	end.EndTimeUnixMs = cmp.Or(end.EndTimeUnixMs, timeUnixMs)
 	s.renewReservation(record.Id, timeUnixMs)
+	wasRunning := !record.Queued
 	record.End, record.DecidedEnd, record.Queued = end, nil, false
 	record.Program, record.Shards, record.DebugState, record.SavedLineCounts, record.FencedOwners = nil, nil, nil, nil, nil
 	s.storeBuild(record)
+	s.recordEnd(record.Owner, wasRunning)
 	s.admitBuilds()
 }
 

@@ -64,6 +64,9 @@ type State struct {
 	revocations     []*pb.Revocation
 	auditRecords    []*pb.AuditRecord
 	knownNames      []string
+	admission       admissionOrder
+	// quotas has the default quota under "".
+	quotas map[string]*pb.Quota
 	// requests has the last of the requestCount stamped requests.
 	requests     []*pb.StampedRequest
 	requestCount uint64
@@ -137,6 +140,9 @@ func (s *State) ApplyCommand(index uint64, data []byte) (any, error) {
 	case *pb.PoolCommand_SetMaxRunningBuilds:
 		s.maxRunningBuilds = kind.SetMaxRunningBuilds
 		s.admitBuilds()
+		changesView = false
+	case *pb.PoolCommand_SetQuota:
+		s.setQuota(kind.SetQuota)
 		changesView = false
 	case *pb.PoolCommand_ShareBuild:
 		result.Record, result.Err = s.shareBuild(kind.ShareBuild)
@@ -249,6 +255,8 @@ func (s *State) EncodeSnapshot() ([]byte, error) {
 		CommandIndex:     s.commandIndex,
 		Requests:         s.requests,
 		RequestCount:     s.requestCount,
+		Admission:        &pb.AdmissionState{IsFair: s.admission.isFair, Users: s.admission.users, OvertakingCount: s.admission.overtakingCount},
+		Quotas:           listValues(s.quotas),
 
 		IsHistoryUnconfirmed: s.isHistoryUnconfirmed,
 		HasLostNodeHistory:   s.hasLostNodeHistory,
@@ -277,6 +285,11 @@ func (s *State) loadSnapshot(snapshot *pb.PoolSnapshot) {
 	s.markers, s.commandIndex, s.isHistoryUnconfirmed = snapshot.Markers, snapshot.CommandIndex, snapshot.IsHistoryUnconfirmed
 	s.hasLostNodeHistory = snapshot.HasLostNodeHistory
 	s.requests, s.requestCount = snapshot.Requests, snapshot.RequestCount
+	s.admission = admissionOrder{snapshot.Admission.GetIsFair(), snapshot.Admission.GetUsers(), snapshot.Admission.GetOvertakingCount()}
+	s.quotas = map[string]*pb.Quota{}
+	for _, quota := range snapshot.Quotas {
+		s.quotas[quota.User] = quota
+	}
 	s.nodes = map[ids.Node]*pb.NodeRecord{}
 	for _, record := range snapshot.Nodes {
 		s.nodes[record.Peer.Name] = record

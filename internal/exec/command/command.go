@@ -121,7 +121,7 @@ type Command struct {
 	holdReleased  chan struct{}
 	// breakpointsChanged is pending while the processes may have other breakpoints than the group.
 	breakpointsChanged wakeup.Signal
-	// freezeRequested notifies controlTree that Group.freeze may have been set.
+	// freezeRequested notifies controlTree that mustFreezeLocked may have become true.
 	freezeRequested wakeup.Signal
 	signals         chan supervisor.SignalRequest
 	killed          chan struct{}
@@ -137,8 +137,9 @@ type Command struct {
 	process             Process
 	// diskNotice is the result of GetDiskNotice.
 	diskNotice string
-	// endFreeze lets the command leave its last freeze before the rest of its group. It is nil before the first.
-	endFreeze context.CancelFunc
+	// freeze is nil outside a freezePeriod. It stays set if the command ends in one.
+	freeze *freezePeriod
+	yield  yieldState
 	// frozen is nil unless a freeze is confirmed.
 	frozen *stableState
 	ended  stableState
@@ -199,7 +200,7 @@ func (c *Command) requestSlots(cpus int, rank uint64) (*slotRequest, error) {
 	if c.isStarted || c.slots != nil {
 		return nil, errors.New("AcquireSlots was called twice or after StartProcess")
 	}
-	c.slots = runner.slots.requestSlots(&c.group.account, cpus, rank)
+	c.slots = runner.slots.requestSlots(&c.group.account, cpus, rank, &c.yield)
 	return c.slots, nil
 }
 
@@ -328,26 +329,6 @@ func (c *Command) controlTree(tree processTree) Exit {
 	}
 }
 
-// applyFreezeRequest keeps tree frozen for as long as its group requires.
-func (c *Command) applyFreezeRequest(tree processTree) (exit Exit, hasExited bool) {
-	g := c.group
-	g.runner.mutex.Lock()
-	request := g.freeze
-	if request == nil || request.exempt == c {
-		g.runner.mutex.Unlock()
-		return exit, false
-	}
-	ctx, cancel := context.WithCancel(request.ctx)
-	defer cancel()
-	c.endFreeze = cancel
-	g.runner.mutex.Unlock()
-	return c.holdFrozen(tree, ctx.Done(), func() {
-		if ctx.Err() == nil {
-			g.confirmFreezeLocked(request, c)
-		}
-	})
-}
-
 // holdFrozen keeps tree frozen until thawed closes, or tree has exited or been killed. It calls
 // confirmLocked, with Runner.mutex held, once the kernel has confirmed the freeze.
 func (c *Command) holdFrozen(tree processTree, thawed <-chan struct{}, confirmLocked func()) (exit Exit, hasExited bool) {
@@ -393,7 +374,7 @@ func (c *Command) recordExitLocked(exit Exit) {
 	c.releaseSlotsLocked()
 	delete(c.group.running, c)
 	close(c.done)
-	c.group.confirmFreezeLocked(c.group.freeze, c)
+	c.group.confirmFreezeLocked(c)
 }
 
 // Done returns a channel that closes once the command has ended: it holds no slot, and none of its processes can run again.

@@ -155,10 +155,10 @@ func TestAcquireSlotsEndsOnCancelAndKill(t *testing.T) {
 	killed := newTestCommand(t, group)
 	time.AfterFunc(10*time.Millisecond, killed.KillProcesses)
 	require.ErrorIs(t, killed.AcquireSlots(t.Context(), 1, 0), ErrKilled)
-	require.Equal(t, 2, group.runner.GetSlotDemand())
+	require.Equal(t, SlotUse{RunningCount: 2}, group.GetSlotUse())
 
 	group.FreezeCommands()
-	require.Zero(t, group.runner.GetSlotDemand())
+	require.Zero(t, group.GetSlotUse())
 	group.ThawCommands()
 	require.Zero(t, group.runner.GetFreeSlots())
 	holder.Close()

@@ -52,19 +52,37 @@ func (r *Runner) NewGroup(name string) *Group {
 	return group
 }
 
-// SetUser names the user whose share of the slots the group uses. It must precede the first AcquireSlots.
-func (g *Group) SetUser(name string) {
+// SetUser names the user whose share of the slots the group uses. With isLowPriority, its
+// commands yield their slots to those of other groups. It must precede the first AcquireSlots.
+func (g *Group) SetUser(name string, isLowPriority bool) {
 	g.runner.mutex.Lock()
 	defer g.runner.mutex.Unlock()
-	g.account.user, g.account.startTime = name, g.runner.slots.getTime()
+	g.account.user, g.account.isLow, g.account.startTime = name, isLowPriority, g.runner.slots.getTime()
 }
 
-// GetSlotDemand returns the group's user, and the number of slots that the group
-// uses or waits for. slotCount is 0 while the group is frozen.
-func (g *Group) GetSlotDemand() (user string, slotCount int) {
+// SlotUse describes the demand of a group. Its counts are 0 while the group lends its slots.
+type SlotUse struct {
+	User                                    string
+	IsLowPriority                           bool
+	RunningCount, QueuedCount, YieldedCount int
+}
+
+// GetSlotUse returns the slots that the group uses, waits for and has yielded.
+func (g *Group) GetSlotUse() SlotUse {
 	g.runner.mutex.Lock()
 	defer g.runner.mutex.Unlock()
-	return g.account.user, g.account.getDemand()
+	account := &g.account
+	if account.isLending() {
+		return SlotUse{User: account.user, IsLowPriority: account.isLow}
+	}
+	return SlotUse{account.user, account.isLow, account.usedCount, account.queuedCount, account.yieldedCount}
+}
+
+// GetAvailableSlots returns the number of slots that commands of the group would get at once.
+func (g *Group) GetAvailableSlots() int {
+	g.runner.mutex.Lock()
+	defer g.runner.mutex.Unlock()
+	return g.runner.slots.countAvailableSlots(g.account.isLow)
 }
 
 // SetNodeCount sets the number of nodes on which the group's build runs.
@@ -93,7 +111,7 @@ func (g *Group) FreezeCommands() <-chan struct{} {
 	if g.freeze != nil {
 		if exempt := g.freeze.exempt; exempt != nil {
 			g.freeze.exempt = nil
-			exempt.freezeRequested.NotifyReceiver()
+			exempt.updateFreezeLocked()
 		}
 		return g.freeze.confirmed
 	}
@@ -104,7 +122,9 @@ func (g *Group) FreezeCommands() <-chan struct{} {
 	g.freeze.ctx, g.freeze.thaw = context.WithCancel(context.Background())
 	for command := range g.running {
 		g.freeze.unconfirmed[command] = struct{}{}
-		command.freezeRequested.NotifyReceiver()
+	}
+	for command := range g.running {
+		command.updateFreezeLocked()
 	}
 	if len(g.running) == 0 {
 		close(g.freeze.confirmed)
@@ -123,16 +143,20 @@ func (g *Group) ListUnconfirmedCommands() map[*Command]struct{} {
 	return maps.Clone(g.freeze.unconfirmed)
 }
 
-// ThawCommands lets the group run again. It never blocks, and does nothing unless the group is frozen.
+// ThawCommands lets the commands that have not yielded run again. It never blocks, and does nothing unless the group is frozen.
 func (g *Group) ThawCommands() {
 	g.runner.mutex.Lock()
 	defer g.runner.mutex.Unlock()
 	if g.freeze == nil {
 		return
 	}
+	// A command that must yield does so first, and therefore stays frozen.
+	g.runner.slots.setFrozen(&g.account, false)
 	g.freeze.thaw()
 	g.freeze = nil
-	g.runner.slots.setFrozen(&g.account, false)
+	for command := range g.running {
+		command.updateFreezeLocked()
+	}
 }
 
 // Close kills every command of the group, also while it is frozen, and waits for them.
@@ -174,6 +198,7 @@ func (g *Group) NewCommand() (*Command, error) {
 		done:               make(chan struct{}),
 		exit:               Exit{Code: -1},
 	}
+	command.yield = yieldState{handleChange: command.updateFreezeLocked, kill: func() { go command.KillProcesses() }}
 	g.runner.mutex.Lock()
 	closed := g.closed
 	g.commands[command] = struct{}{}
@@ -212,9 +237,10 @@ func (g *Group) admitCommand(ctx context.Context, command *Command) error {
 	}
 }
 
-// confirmFreezeLocked records that command has no running process under request, which may be stale or nil.
-func (g *Group) confirmFreezeLocked(request *freezeRequest, command *Command) {
-	if request == nil || request != g.freeze {
+// confirmFreezeLocked records that command has no running process under the present freeze, if there is one.
+func (g *Group) confirmFreezeLocked(command *Command) {
+	request := g.freeze
+	if request == nil {
 		return
 	}
 	if _, found := request.unconfirmed[command]; !found {

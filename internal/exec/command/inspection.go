@@ -126,7 +126,7 @@ func (c *Command) holdUntilKilled(tree processTree) (exit Exit, hasExited bool) 
 		timer.Stop()
 		c.releaseSlotsLocked()
 		delete(c.group.running, c)
-		c.group.confirmFreezeLocked(c.group.freeze, c)
+		c.group.confirmFreezeLocked(c)
 		close(c.held)
 	})
 }

@@ -131,13 +131,6 @@ func (r *Runner) GetFreezer() string {
 	return r.platform.getFreezer()
 }
 
-// GetSlotDemand returns the number of slots in use or waited for by groups that are not frozen.
-func (r *Runner) GetSlotDemand() int {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.slots.getDemand()
-}
-
 // GetFreeSlots returns the number of slots that no running command uses.
 func (r *Runner) GetFreeSlots() int {
 	r.mutex.Lock()
@@ -145,12 +138,22 @@ func (r *Runner) GetFreeSlots() int {
 	return r.slots.getFreeCount()
 }
 
+// CountFreeSlots returns the result of GetFreeSlots, and the number of slots that a group of normal priority would get at once.
+func (r *Runner) CountFreeSlots() (freeCount, availableCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.slots.getFreeCount(), r.slots.countAvailableSlots(false)
+}
+
 // SetFreeMemoryShare sets the fraction of the node's memory that is available, from 0 to 1.
 // Each extra slot for a light user needs a fraction of 1/(Config.Slots+1).
+// It must be called periodically, since it also begins and ends the turns of commands of low priority.
 func (r *Runner) SetFreeMemoryShare(share float64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.slots.extraSlotCount = min(int(share*float64(r.slots.capacity+1)), maxExtraSlotCount)
+	r.slots.yields.isMemoryShort = share < minFreeMemoryShare
+	r.slots.grantRequests()
 }
 
 // SetPoolShares sets heavyUsers, the users whose demand on the whole pool exceeds

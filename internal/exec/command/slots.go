@@ -27,6 +27,8 @@ const (
 // account with a blocking wait, but only for other accounts.
 //
 // The command of a light user also gets a higher CPU priority than those of heavy users, and may take a slot beyond capacity.
+//
+// Accounts of low priority get slots only while no other request waits, and yield them to such requests: see yieldQueue.
 type slotScheduler struct {
 	capacity     int
 	getTime      func() time.Time
@@ -35,19 +37,21 @@ type slotScheduler struct {
 	extraSlotCount int
 	// accounts holds every account that uses or waits for a slot.
 	accounts map[*slotAccount]struct{}
-	users    map[string]*slotShare
+	users    map[shareKey]*slotShare
 	// heavyUsers and lightDemandLimit are the arguments of Runner.SetPoolShares.
 	heavyUsers       []string
 	lightDemandLimit int
 	cpuCount         int
 	// isLightUserShortOfCPU is the result of Runner.IsLightUserShortOfCPU.
 	isLightUserShortOfCPU *atomic.Bool
+	yields                yieldQueue
 }
 
 // slotAccount holds the slots and the queued requests of one group.
 type slotAccount struct {
-	// user must not change after the first request.
-	user string
+	// user and isLow, which stands for low priority, must not change after the first request.
+	user  string
+	isLow bool
 	// startTime is when the build has reached this node.
 	startTime time.Time
 	// A frozen build has no demand, so its user may be missing from heavyUsers when it thaws. wasHeavy is
@@ -58,13 +62,23 @@ type slotAccount struct {
 	nodeCount              int
 	share                  slotShare
 	usedCount, queuedCount int
-	queue                  list.List
-	frozen                 bool
+	// yieldedCount is the number of granted slots that are not in usedCount.
+	yieldedCount int
+	queue        list.List
+	frozen       bool
 	// blockingWaitCount is the sum of the arguments of Group.AddBlockingWaits.
 	blockingWaitCount int
 }
 
 func (a *slotAccount) isLending() bool { return a.frozen || a.blockingWaitCount > 0 }
+
+// getShareKey keeps a user's work of low priority from counting against the same user's other work.
+func (a *slotAccount) getShareKey() shareKey { return shareKey{a.user, a.isLow} }
+
+type shareKey struct {
+	user  string
+	isLow bool
+}
 
 // slotRequest is the request of one command for count slots.
 type slotRequest struct {
@@ -78,6 +92,7 @@ type slotRequest struct {
 	isLight, isEarly bool
 	// isUrgent is set by Command.RequestEarlyPriority.
 	isUrgent bool
+	yield    *yieldState
 }
 
 // getPriority must follow the grant.
@@ -94,12 +109,12 @@ func (r *slotRequest) getPriority() kernel.Priority {
 func newSlotScheduler(capacity int) slotScheduler {
 	return slotScheduler{
 		capacity: capacity, cpuCount: runtime.NumCPU(), getTime: time.Now,
-		accounts: map[*slotAccount]struct{}{}, users: map[string]*slotShare{}, isLightUserShortOfCPU: &atomic.Bool{},
+		accounts: map[*slotAccount]struct{}{}, users: map[shareKey]*slotShare{}, isLightUserShortOfCPU: &atomic.Bool{},
 	}
 }
 
 // requestSlots queues a request for count slots, clamped to [1, capacity].
-func (s *slotScheduler) requestSlots(account *slotAccount, count int, rank uint64) *slotRequest {
+func (s *slotScheduler) requestSlots(account *slotAccount, count int, rank uint64, yield *yieldState) *slotRequest {
 	s.lastSequence++
 	request := &slotRequest{
 		account:  account,
@@ -107,6 +122,7 @@ func (s *slotScheduler) requestSlots(account *slotAccount, count int, rank uint6
 		rank:     rank,
 		sequence: s.lastSequence,
 		granted:  make(chan struct{}),
+		yield:    yield,
 	}
 	previous := account.queue.Back()
 	for previous != nil && previous.Value.(*slotRequest).rank > rank {
@@ -118,7 +134,7 @@ func (s *slotScheduler) requestSlots(account *slotAccount, count int, rank uint6
 		request.element = account.queue.InsertAfter(request, previous)
 	}
 	account.queuedCount += request.count
-	s.accounts[account], s.users[account.user] = struct{}{}, cmp.Or(s.users[account.user], &slotShare{})
+	s.accounts[account], s.users[account.getShareKey()] = struct{}{}, cmp.Or(s.users[account.getShareKey()], &slotShare{})
 	s.grantRequests()
 	return request
 }
@@ -126,13 +142,18 @@ func (s *slotScheduler) requestSlots(account *slotAccount, count int, rank uint6
 // releaseSlots withdraws a queued request, or frees the slots of a granted one.
 func (s *slotScheduler) releaseSlots(request *slotRequest) {
 	account := request.account
-	if request.element != nil {
+	switch {
+	case request.element != nil:
 		account.queue.Remove(request.element)
 		account.queuedCount -= request.count
-	} else {
+	case request.yield.isYielded:
+		account.yieldedCount -= request.count
+		request.yield.isYielded, request.yield.duration, request.yield.startTime = false, request.yield.getDuration(s.getTime()), time.Time{}
+	default:
 		s.updateAccount(account, account.usedCount-request.count, account.frozen, s.getTime())
 	}
-	if account.usedCount+account.queuedCount == 0 {
+	s.yields.granted = slices.DeleteFunc(s.yields.granted, func(other *slotRequest) bool { return other == request })
+	if account.usedCount+account.queuedCount+account.yieldedCount == 0 {
 		delete(s.accounts, account)
 	}
 	s.grantRequests()
@@ -159,7 +180,7 @@ func (s *slotScheduler) updateAccount(account *slotAccount, usedCount int, froze
 	account.usedCount, account.frozen = usedCount, frozen
 	change := account.countActiveSlots()*max(account.nodeCount, 1) - account.share.activeCount
 	account.share.addActiveSlots(change, now)
-	if user := s.users[account.user]; user != nil {
+	if user := s.users[account.getShareKey()]; user != nil {
 		user.addActiveSlots(change, now)
 	}
 }
@@ -169,33 +190,83 @@ func (s *slotScheduler) grantRequests() {
 	for account := range s.accounts {
 		s.updateAccount(account, account.usedCount, account.frozen, now)
 	}
-	for request := s.findNextRequest(); request != nil; request = s.findNextRequest() {
-		account, capacity := request.account, s.capacity
-		if request.isLight = s.isLight(account); request.isLight && request.count == 1 && s.mayExceedCapacity(account, now) {
-			// Thaws can take heavy users beyond the capacity, and that must not use up the extra slots.
-			if heavyCount := s.countActiveSlots() - s.countLightSlots(); heavyCount > 0 {
-				capacity = max(capacity, heavyCount) + s.extraSlotCount
-			}
-		}
-		if s.countActiveSlots()+request.count > capacity {
-			break
-		}
-		account.queue.Remove(request.element)
-		account.queuedCount -= request.count
-		s.updateAccount(account, account.usedCount+request.count, false, now)
-		request.element, request.isEarly = nil, 2*s.countActiveSlots() <= s.capacity
-		close(request.granted)
+	// A turn holds back the other requests until its command fits.
+	isTurnWaiting := false
+	if s.yields.turn.advanceTurn(now); s.yields.turn.isActive && s.countLowSlots() == 0 {
+		isGranted, isWaiting := s.grantLowRequest(now)
+		isTurnWaiting = isWaiting && !isGranted
 	}
+	isLowWaiting := true
+	if !isTurnWaiting {
+		isNormalWaiting := s.grantNormalRequests(now)
+		s.yieldExcessSlots(now)
+		if isNormalWaiting {
+			isLowWaiting = s.hasLowDemand()
+		}
+		for isGranted := !isNormalWaiting; isGranted; {
+			isGranted, isLowWaiting = s.grantLowRequest(now)
+		}
+	}
+	s.yields.turn.recordState(s.countLowSlots() > 0, isLowWaiting)
+	s.yields.updateYieldTimes(now)
+	s.yields.evictCommands()
 	s.isLightUserShortOfCPU.Store(s.countActiveSlots() >= s.cpuCount && s.countLightSlots() > 0)
 }
 
-func (s *slotScheduler) findNextRequest() (next *slotRequest) {
+// grantNormalRequests counts the slots that commands would yield as free. It reports whether a request remains that does not fit.
+func (s *slotScheduler) grantNormalRequests(now time.Time) (isWaiting bool) {
+	yieldableCount := s.countYieldableSlots()
+	for request := s.findNextRequest(false); request != nil; request = s.findNextRequest(false) {
+		account, capacity, activeCount := request.account, s.capacity, s.countActiveSlots()-yieldableCount
+		if request.isLight = s.isLight(account); request.isLight && request.count == 1 && s.mayExceedCapacity(account, now) {
+			// Thaws can take heavy users beyond the capacity, and that must not use up the extra slots.
+			if heavyCount := activeCount - s.countLightSlots(); heavyCount > 0 {
+				capacity = max(capacity, heavyCount) + s.extraSlotCount
+			}
+		}
+		if activeCount+request.count > capacity {
+			return true
+		}
+		s.grantRequest(request, now)
+	}
+	return false
+}
+
+func (s *slotScheduler) grantRequest(request *slotRequest, now time.Time) {
+	account := request.account
+	account.queue.Remove(request.element)
+	account.queuedCount -= request.count
+	s.updateAccount(account, account.usedCount+request.count, false, now)
+	request.element, request.isEarly = nil, 2*s.countActiveSlots() <= s.capacity
+	close(request.granted)
+}
+
+// mayServe is false if request, which is queued or has yielded, must wait without holding back others.
+func (s *slotScheduler) mayServe(request *slotRequest) bool {
+	account := request.account
+	if !account.isLending() {
+		return true
+	}
+	return !account.frozen && account.usedCount+request.count <= s.countAvailableSlots(account.isLow)
+}
+
+func (s *slotScheduler) hasLowDemand() bool {
 	for account := range s.accounts {
-		if account.frozen || account.queue.Len() == 0 {
+		if account.isLow && account.getDemand() > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// findNextRequest returns the next queued request of one priority, or nil.
+func (s *slotScheduler) findNextRequest(isLow bool) (next *slotRequest) {
+	for account := range s.accounts {
+		if account.isLow != isLow || account.queue.Len() == 0 {
 			continue
 		}
 		request := account.queue.Front().Value.(*slotRequest)
-		if account.isLending() && s.countActiveSlots()+account.usedCount+request.count > s.capacity {
+		if !s.mayServe(request) {
 			continue
 		}
 		if next == nil {
@@ -205,7 +276,7 @@ func (s *slotScheduler) findNextRequest() (next *slotRequest) {
 				next = request
 			}
 		} else if cmp.Or(
-			compareClaims(s.users[account.user].getClaim(account), s.users[next.account.user].getClaim(next.account)),
+			compareClaims(s.users[account.getShareKey()].getClaim(account), s.users[next.account.getShareKey()].getClaim(next.account)),
 			compareClaims(account.share.getClaim(account), next.account.share.getClaim(next.account)),
 			cmp.Compare(request.sequence, next.sequence),
 		) < 0 {
@@ -219,9 +290,9 @@ func (s *slotScheduler) isHeavy(account *slotAccount) bool {
 	return slices.Contains(s.heavyUsers, account.user) || account.wasHeavy && s.getTime().Sub(account.thawTime) < demandDelay
 }
 
-// isLight reports whether the pool has heavy users, and account.user is not one of them.
+// isLight reports whether the pool has heavy users, and account has normal priority and another user.
 func (s *slotScheduler) isLight(account *slotAccount) bool {
-	return len(s.heavyUsers) > 0 && !s.isHeavy(account)
+	return len(s.heavyUsers) > 0 && !account.isLow && !s.isHeavy(account)
 }
 
 // mayExceedCapacity reports whether the account light may take an extra slot. During the first demandDelay
@@ -243,7 +314,7 @@ func (a *slotAccount) getDemand() int {
 	if a.isLending() {
 		return 0
 	}
-	return a.usedCount + a.queuedCount
+	return a.usedCount + a.queuedCount + a.yieldedCount
 }
 
 func (a *slotAccount) countActiveSlots() int {
@@ -262,10 +333,10 @@ func (s *slotScheduler) countActiveSlots() (count int) {
 
 func (s *slotScheduler) getFreeCount() int { return max(s.capacity-s.countActiveSlots(), 0) }
 
-func (s *slotScheduler) getDemand() int {
-	demand := 0
-	for account := range s.accounts {
-		demand += account.getDemand()
+// countAvailableSlots returns the number of slots that a request of that priority would get at once.
+func (s *slotScheduler) countAvailableSlots(isLow bool) int {
+	if isLow {
+		return s.getFreeCount()
 	}
-	return demand
+	return max(s.capacity-s.countActiveSlots()+s.countYieldableSlots(), 0)
 }

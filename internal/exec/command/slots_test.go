@@ -20,12 +20,12 @@ func TestSlotsGoToAccountWithLeastUse(t *testing.T) {
 	var early, late slotAccount
 	var earlyRequests []*slotRequest
 	for range 10 {
-		earlyRequests = append(earlyRequests, scheduler.requestSlots(&early, 1, 0))
+		earlyRequests = append(earlyRequests, scheduler.requestSlots(&early, 1, 0, &yieldState{}))
 	}
 	for range 10 {
-		scheduler.requestSlots(&late, 1, 0)
+		scheduler.requestSlots(&late, 1, 0, &yieldState{})
 	}
-	require.Equal(t, 20, scheduler.getDemand())
+	require.Equal(t, 20, early.getDemand()+late.getDemand())
 	for _, request := range earlyRequests[:4] {
 		scheduler.releaseSlots(request)
 	}
@@ -37,9 +37,9 @@ func TestSlotsGoToAccountWithLeastUse(t *testing.T) {
 func TestWideRequestDoesNotStarve(t *testing.T) {
 	scheduler := newSlotScheduler(2)
 	var narrow, wide slotAccount
-	first := scheduler.requestSlots(&narrow, 1, 0)
-	wideRequest := scheduler.requestSlots(&wide, 100, 0)
-	second := scheduler.requestSlots(&narrow, 1, 0)
+	first := scheduler.requestSlots(&narrow, 1, 0, &yieldState{})
+	wideRequest := scheduler.requestSlots(&wide, 100, 0, &yieldState{})
+	second := scheduler.requestSlots(&narrow, 1, 0, &yieldState{})
 	require.False(t, isGranted(second))
 	scheduler.releaseSlots(first)
 	require.True(t, isGranted(wideRequest))
@@ -52,12 +52,12 @@ func TestWideRequestDoesNotStarve(t *testing.T) {
 func TestFrozenAccountLendsSlots(t *testing.T) {
 	scheduler := newSlotScheduler(1)
 	var lender, borrower slotAccount
-	lent := scheduler.requestSlots(&lender, 1, 0)
-	queued := scheduler.requestSlots(&lender, 1, 0)
-	borrowed := scheduler.requestSlots(&borrower, 1, 0)
+	lent := scheduler.requestSlots(&lender, 1, 0, &yieldState{})
+	queued := scheduler.requestSlots(&lender, 1, 0, &yieldState{})
+	borrowed := scheduler.requestSlots(&borrower, 1, 0, &yieldState{})
 	scheduler.setFrozen(&lender, true)
 	require.True(t, isGranted(borrowed))
-	require.Equal(t, 1, scheduler.getDemand())
+	require.Equal(t, 1, lender.getDemand()+borrower.getDemand())
 
 	scheduler.setFrozen(&lender, false)
 	require.Zero(t, scheduler.getFreeCount())
@@ -73,9 +73,9 @@ func TestFrozenAccountLendsSlots(t *testing.T) {
 func TestRequestsOfOneAccountAreServedByRank(t *testing.T) {
 	scheduler := newSlotScheduler(1)
 	var account slotAccount
-	holder := scheduler.requestSlots(&account, 1, 9)
-	fourth, second := scheduler.requestSlots(&account, 1, 3), scheduler.requestSlots(&account, 1, 2)
-	first, third := scheduler.requestSlots(&account, 1, 1), scheduler.requestSlots(&account, 1, 2)
+	holder := scheduler.requestSlots(&account, 1, 9, &yieldState{})
+	fourth, second := scheduler.requestSlots(&account, 1, 3, &yieldState{}), scheduler.requestSlots(&account, 1, 2, &yieldState{})
+	first, third := scheduler.requestSlots(&account, 1, 1, &yieldState{}), scheduler.requestSlots(&account, 1, 2, &yieldState{})
 	for _, next := range []*slotRequest{first, second, third, fourth} {
 		require.NotNil(t, next.element, "granted before its predecessor ended")
 		scheduler.releaseSlots(holder)
@@ -98,7 +98,7 @@ func TestUsersGetEqualTimeWhateverTheirBuildsAndCommands(t *testing.T) {
 	durations := map[string]time.Duration{"many builds": time.Second, "short commands": 100 * time.Millisecond}
 	var requests []*slotRequest
 	for _, account := range accounts {
-		requests = append(requests, scheduler.requestSlots(account, 1, 0))
+		requests = append(requests, scheduler.requestSlots(account, 1, 0, &yieldState{}))
 	}
 	totals := map[*slotAccount]float64{}
 	for range 2000 {
@@ -106,7 +106,7 @@ func TestUsersGetEqualTimeWhateverTheirBuildsAndCommands(t *testing.T) {
 		running, account := requests[index], accounts[index]
 		advanceTime(durations[account.user])
 		totals[account] += durations[account.user].Seconds()
-		requests[index] = scheduler.requestSlots(account, 1, 0)
+		requests[index] = scheduler.requestSlots(account, 1, 0, &yieldState{})
 		scheduler.releaseSlots(running)
 	}
 	for _, account := range accounts[:3] {
@@ -118,18 +118,18 @@ func TestLightUserPassesHeavyOnes(t *testing.T) {
 	scheduler := newSlotScheduler(1)
 	scheduler.setPoolShares([]string{"heavy", "other heavy"}, 10)
 	heavy, sibling, light := &slotAccount{user: "heavy"}, &slotAccount{user: "heavy"}, &slotAccount{user: "light"}
-	running := scheduler.requestSlots(heavy, 1, 0)
+	running := scheduler.requestSlots(heavy, 1, 0, &yieldState{})
 	require.Equal(t, kernel.PriorityNormal, running.getPriority())
-	earlier := scheduler.requestSlots(&slotAccount{user: "other heavy"}, 1, 0)
-	passing := scheduler.requestSlots(light, 1, 0)
+	earlier := scheduler.requestSlots(&slotAccount{user: "other heavy"}, 1, 0, &yieldState{})
+	passing := scheduler.requestSlots(light, 1, 0, &yieldState{})
 	require.False(t, isGranted(passing), "the node lacks the memory")
 
 	scheduler.extraSlotCount = maxExtraSlotCount
-	require.False(t, isGranted(scheduler.requestSlots(sibling, 1, 0)), "a new build of a heavy user does not pass")
+	require.False(t, isGranted(scheduler.requestSlots(sibling, 1, 0, &yieldState{})), "a new build of a heavy user does not pass")
 	require.True(t, isGranted(passing))
 	require.Equal(t, kernel.PriorityLightUser, passing.getPriority())
 	scheduler.releaseSlots(running)
-	waiting := scheduler.requestSlots(&slotAccount{user: "other light"}, 1, 0)
+	waiting := scheduler.requestSlots(&slotAccount{user: "other light"}, 1, 0, &yieldState{})
 	require.False(t, isGranted(waiting), "a light user does not pass another")
 	scheduler.releaseSlots(passing)
 	require.True(t, isGranted(waiting))
@@ -138,7 +138,7 @@ func TestLightUserPassesHeavyOnes(t *testing.T) {
 
 func TestNobodyIsLightWithoutHeavyUsers(t *testing.T) {
 	scheduler := newSlotScheduler(2)
-	early, late := scheduler.requestSlots(&slotAccount{}, 1, 0), scheduler.requestSlots(&slotAccount{}, 1, 0)
+	early, late := scheduler.requestSlots(&slotAccount{}, 1, 0, &yieldState{}), scheduler.requestSlots(&slotAccount{}, 1, 0, &yieldState{})
 	require.Equal(t, kernel.PriorityNormal, early.getPriority())
 	early.isUrgent, late.isUrgent = true, true
 	require.Equal(t, kernel.PriorityEarly, early.getPriority())
@@ -148,19 +148,19 @@ func TestNobodyIsLightWithoutHeavyUsers(t *testing.T) {
 func TestFrozenTimeIsNotUsage(t *testing.T) {
 	scheduler, advanceTime := newTimedScheduler(1)
 	account := &slotAccount{user: "debugging"}
-	scheduler.requestSlots(account, 1, 0)
+	scheduler.requestSlots(account, 1, 0, &yieldState{})
 	advanceTime(time.Second)
 	scheduler.setFrozen(account, true)
 	advanceTime(usageHalfLife)
 	scheduler.setFrozen(account, false)
-	require.InDelta(t, 0.5, scheduler.users[account.user].recentUsage, 0.01)
+	require.InDelta(t, 0.5, scheduler.users[account.getShareKey()].recentUsage, 0.01)
 }
 
 func TestSmallBuildPassesLargeOnesThatHaveJustBegun(t *testing.T) {
 	scheduler, advanceTime := newTimedScheduler(2)
 	scheduler.extraSlotCount = maxExtraSlotCount
 	requestSlot := func(user string, nodeCount int) *slotRequest {
-		return scheduler.requestSlots(&slotAccount{user: user, nodeCount: nodeCount, startTime: scheduler.getTime()}, 1, 0)
+		return scheduler.requestSlots(&slotAccount{user: user, nodeCount: nodeCount, startTime: scheduler.getTime()}, 1, 0, &yieldState{})
 	}
 	users := []string{"a", "b", "c", "d", "e", "f"}
 	for _, user := range users {
@@ -185,9 +185,9 @@ func TestLightUserIsShortOfCPUOnlyWhileCommandsOccupyAllCPUs(t *testing.T) {
 	scheduler.cpuCount = 2
 	scheduler.setPoolShares([]string{"heavy"}, 10)
 	light := &slotAccount{user: "light"}
-	scheduler.requestSlots(light, 1, 0)
+	scheduler.requestSlots(light, 1, 0, &yieldState{})
 	require.False(t, scheduler.isLightUserShortOfCPU.Load())
-	scheduler.requestSlots(&slotAccount{user: "heavy"}, 2, 0)
+	scheduler.requestSlots(&slotAccount{user: "heavy"}, 2, 0, &yieldState{})
 	require.True(t, scheduler.isLightUserShortOfCPU.Load())
 	scheduler.setFrozen(light, true)
 	require.False(t, scheduler.isLightUserShortOfCPU.Load())
@@ -198,15 +198,15 @@ func TestStopNeitherMakesAHeavyUserLightNorTakesTheExtraSlots(t *testing.T) {
 	scheduler.extraSlotCount = maxExtraSlotCount
 	stopped, other := &slotAccount{user: "stopped"}, &slotAccount{user: "other"}
 	scheduler.setPoolShares([]string{"other", "stopped"}, 10)
-	scheduler.requestSlots(stopped, 2, 0)
-	queued := scheduler.requestSlots(stopped, 1, 0)
+	scheduler.requestSlots(stopped, 2, 0, &yieldState{})
+	queued := scheduler.requestSlots(stopped, 1, 0, &yieldState{})
 	scheduler.setFrozen(stopped, true)
-	require.True(t, isGranted(scheduler.requestSlots(other, 2, 0)))
+	require.True(t, isGranted(scheduler.requestSlots(other, 2, 0, &yieldState{})))
 	advanceTime(time.Minute)
 	scheduler.setPoolShares([]string{"other"}, 10)
 	scheduler.setFrozen(stopped, false)
 	require.False(t, isGranted(queued))
-	require.True(t, isGranted(scheduler.requestSlots(&slotAccount{user: "light"}, 1, 0)))
+	require.True(t, isGranted(scheduler.requestSlots(&slotAccount{user: "light"}, 1, 0, &yieldState{})))
 
 	advanceTime(demandDelay)
 	require.True(t, scheduler.isLight(stopped), "the controllers know its demand by now")
@@ -216,8 +216,8 @@ func TestStopNeitherMakesAHeavyUserLightNorTakesTheExtraSlots(t *testing.T) {
 func TestStoppedBuildsLendNoSlotsWithoutFreeMemory(t *testing.T) {
 	scheduler := newSlotScheduler(1)
 	var stopped, running slotAccount
-	require.True(t, isGranted(scheduler.requestSlots(&stopped, 1, 0)))
+	require.True(t, isGranted(scheduler.requestSlots(&stopped, 1, 0, &yieldState{})))
 	scheduler.setFrozen(&stopped, true)
 	require.Zero(t, scheduler.extraSlotCount)
-	knownbug.ExpectFailure(t, "K26", false, isGranted(scheduler.requestSlots(&running, 1, 0)))
+	knownbug.ExpectFailure(t, "K26", false, isGranted(scheduler.requestSlots(&running, 1, 0, &yieldState{})))
 }

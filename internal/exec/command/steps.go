@@ -18,17 +18,16 @@ func (g *Group) SetStep(command *Command, step *breakpoints.Step) (isAccepted bo
 	if _, isRunning := g.running[command]; isRunning && step != nil && command.process.breakpoints != nil {
 		g.stepping = steppingCommand{command, step}
 	}
-	for _, changed := range []*Command{previous.command, g.stepping.command} {
-		if changed != nil {
-			changed.breakpointsChanged.NotifyReceiver()
-		}
-	}
 	if request := g.freeze; g.stepping.command != nil && step.IsAlone && request != nil && request.exempt == nil {
 		if len(request.unconfirmed) == 0 {
 			request.confirmed = make(chan struct{})
 		}
-		if request.exempt, request.unconfirmed[command] = command, struct{}{}; command.endFreeze != nil {
-			command.endFreeze()
+		request.exempt, request.unconfirmed[command] = command, struct{}{}
+	}
+	for _, changed := range []*Command{previous.command, g.stepping.command} {
+		if changed != nil {
+			changed.breakpointsChanged.NotifyReceiver()
+			changed.updateFreezeLocked()
 		}
 	}
 	return g.stepping.command != nil

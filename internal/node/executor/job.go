@@ -65,6 +65,8 @@ type Job struct {
 	hasOutgrownVolume bool
 	// lostCrash is nil unless the crash of an earlier run has replaced the result of the last one.
 	lostCrash *pb.NativeCrash
+	// keepsSlots is set once a run has failed after a yield.
+	keepsSlots bool
 	// subject is nil unless debuggers can examine the command.
 	subject *commanddebug.Subject
 
@@ -180,7 +182,10 @@ func (e *Executor) executeInSlot(ctx context.Context, job *Job) (result *pb.Comm
 	if err != nil {
 		return nil, err
 	}
-	defer func() { e.finishCommand(job, process, result) }()
+	defer func() {
+		result, err = job.discardFailureAfterYield(process, result, err)
+		e.finishCommand(job, process, result)
+	}()
 	slotCount, memoryMiB := computeReservation(e.Node, job.Request)
 	if err := e.acquireSlots(ctx, job, process, slotCount); err != nil {
 		return nil, err
@@ -244,9 +249,14 @@ func closeCommand(process *command.Command) {
 func (e *Executor) acquireSlots(ctx context.Context, job *Job, process *command.Command, slotCount int) error {
 	queuedCommandCount.Inc()
 	defer queuedCommandCount.Dec()
+	if job.keepsSlots {
+		process.KeepSlots()
+	}
+	requestTime := time.Now()
 	if err := process.AcquireSlots(ctx, slotCount, job.rank); err != nil {
 		return err
 	}
+	e.recordSlotWait(time.Since(requestTime))
 	if job.Request.View.GetPriority() > 0 {
 		process.RequestEarlyPriority()
 	}
@@ -265,7 +275,7 @@ func (e *Executor) runProcess(ctx context.Context, job *Job, process *command.Co
 	expire, held := job.getTimeoutAction(process)
 	description.HandlePrepared = func() {
 		if job.HandleStart(); request.TimeoutNs >= 0 {
-			stopTimeout = e.startTimeout(job, expire)
+			stopTimeout = e.startTimeout(job, process.GetYieldDuration, expire)
 		}
 	}
 	defer context.AfterFunc(ctx, process.KillProcesses)()

@@ -37,7 +37,8 @@ func (f *InfrastructureFailure) Unwrap() error { return f.Cause }
 
 func isInfrastructureError(err error) bool {
 	return health.ClassifyShortage(err) != pb.ImpairmentKind_IMPAIRMENT_KIND_UNSPECIFIED ||
-		errors.Is(err, command.ErrVolumeOutgrown) || errors.Is(err, command.ErrSupervisorLost) || errors.Is(err, fileview.ErrDamagedInput)
+		errors.Is(err, command.ErrVolumeOutgrown) || errors.Is(err, command.ErrSupervisorLost) || errors.Is(err, fileview.ErrDamagedInput) ||
+		errors.Is(err, errFailedAfterYield)
 }
 
 // retryPolicy decides whether and when one job is repeated on its node.
@@ -68,6 +69,8 @@ func (p *retryPolicy) decideRetry(failure *InfrastructureFailure) (decision retr
 	switch {
 	case errors.Is(failure, command.ErrVolumeOutgrown):
 		return retryDecision{isRepeated: true} // The next run has no volume.
+	case errors.Is(failure, errFailedAfterYield):
+		return retryDecision{isRepeated: true} // The next run does not yield.
 	case health.ClassifyShortage(failure) == pb.ImpairmentKind_IMPAIRMENT_KIND_UNSPECIFIED:
 		p.faultCount++
 		return retryDecision{isRepeated: p.faultCount <= maxFaultCount}

@@ -26,12 +26,12 @@ func (m *stallMeter) takeSample() time.Duration {
 	return m.total
 }
 
-// startTimeout is Host.StartTimeout for the timeout of job. It leaves out the stalls of the agent, and the waits for a user's files.
-func (e *Executor) startTimeout(job *Job, expire func()) (stop func() (hasExpired bool)) {
+// startTimeout is Host.StartTimeout for the timeout of job. It leaves out the stalls of the agent, the command's yields, and the waits for a user's files.
+func (e *Executor) startTimeout(job *Job, getYieldDuration func() time.Duration, expire func()) (stop func() (hasExpired bool)) {
 	stalls := stallMeter{sampleTime: time.Now()}
-	getWaitDuration := stalls.takeSample
+	getWaitDuration := func() time.Duration { return stalls.takeSample() + getYieldDuration() }
 	if run := job.userRun; run != nil {
-		getWaitDuration = func() time.Duration { return stalls.takeSample() + run.files.GetWaitDuration() }
+		getWaitDuration = func() time.Duration { return stalls.takeSample() + getYieldDuration() + run.files.GetWaitDuration() }
 	}
 	remaining, waited, isExtended := time.Duration(job.Request.TimeoutNs), getWaitDuration(), make(chan bool, 1)
 	// handleAlarm calls expire itself, so that no stop can begin in between.

@@ -125,7 +125,7 @@ func (r *userRun) startSession(ctx context.Context, process *command.Command, de
 // and adds the result of a successful command to the cache.
 func (e *Executor) storeUserChanges(ctx context.Context, job *Job, process *command.Command, result *pb.CommandResult) (err error) {
 	run := job.userRun
-	result.DurationMs, run.isSignaled = uint32(time.Since(job.startTime).Milliseconds()), process.GetExit().Signal != 0
+	result.DurationMs, run.isSignaled = uint32(max(time.Since(job.startTime)-process.GetYieldDuration(), 0).Milliseconds()), process.GetExit().Signal != 0
 	if job.lostCrash != nil {
 		run.isSignaled = job.lostCrash.IsSignal
 	}

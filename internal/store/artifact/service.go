@@ -86,6 +86,7 @@ func NewService(config ServiceConfig) (*Service, error) {
 	s.remote.local = s
 	s.repairer = &repairer{service: s}
 	pb.RegisterArtifactStoreServiceServer(config.Server.GetRegistrar(), &storeServer{service: s})
+	pb.RegisterStorageUseServiceServer(config.Server.GetRegistrar(), &storageUseServer{store: s.store})
 	s.reads = newReadServer(s)
 	if config.Mesh != nil {
 		s.referrals = newReferrals(config.Mesh, s.reads)
