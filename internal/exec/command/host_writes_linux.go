@@ -12,6 +12,7 @@ import (
 )
 
 // hostWriteObserver begins the tracing of a command with a volume before it writes to any other file system.
+// It also has the result of a call read that opens a pseudo-terminal, since kernel.pty.max counts those of all devpts instances.
 type hostWriteObserver struct {
 	intercept.Handler
 	shortages   *shortageWatch
@@ -23,15 +24,41 @@ func (o *hostWriteObserver) HandlePath(tid int, path string, effect intercept.Ef
 	if err := o.Handler.HandlePath(tid, path, effect); err != nil {
 		return err
 	}
-	if tid != o.launcherTID && effect.MayAllocate() && mayLackSpace(tid, path, effect) {
+	switch {
+	case tid == o.launcherTID || !effect.MayAllocate():
+	case o.shortages.hasHostPaths && mayLackSpace(tid, path, effect):
 		return o.shortages.traceCall(tid)
+	case effect&intercept.Writes != 0 && isTerminalMultiplexer(tid, path):
+		return o.shortages.traceOneCall(tid)
 	}
 	return nil
 }
 
+func openRoot(tid int) (descriptor int, err error) {
+	return unix.Open("/proc/"+strconv.Itoa(tid)+"/root", unix.O_PATH|unix.O_CLOEXEC, 0)
+}
+
+// isTerminalMultiplexer reports whether the absolute path leads tid to a ptmx device.
+func isTerminalMultiplexer(tid int, path string) bool {
+	root, err := openRoot(tid)
+	if err != nil {
+		return true
+	}
+	defer unix.Close(root)
+	file, err := unix.Openat2(root, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT})
+	if err != nil {
+		return !errors.Is(err, unix.ENOENT)
+	}
+	defer unix.Close(file)
+	var status unix.Stat_t
+	return unix.Fstat(file, &status) != nil || status.Mode&unix.S_IFMT == unix.S_IFCHR && uint64(status.Rdev) == unix.Mkdev(5, 2) //nolint:unconvert // The type differs between architectures.
+}
+
 // HandleUnobservable assumes that the paths which go unreported are the host's.
 func (o *hostWriteObserver) HandleUnobservable(cause error) error {
-	o.shortages.traceSystemCalls(0)
+	if o.shortages.hasHostPaths {
+		o.shortages.traceSystemCalls(0)
+	}
 	return o.Handler.HandleUnobservable(cause)
 }
 
@@ -40,7 +67,7 @@ func mayLackSpace(tid int, path string, effect intercept.Effect) bool {
 	if path == "/dev/stdout" || path == "/dev/stderr" {
 		return false // The call that has opened that file has been examined.
 	}
-	root, err := unix.Open("/proc/"+strconv.Itoa(tid)+"/root", unix.O_PATH|unix.O_CLOEXEC, 0)
+	root, err := openRoot(tid)
 	if err != nil {
 		return true
 	}

@@ -64,6 +64,9 @@ func newPlatform(config Config) (platform, error) {
 		return nil, err
 	}
 	p.counters = newShortageCounters(p)
+	if err := checkOvercommitMode(p.counters.overcommitPath); err != nil {
+		return nil, err
+	}
 	if p.cgroups, err = selectCgroups(config); err != nil {
 		return nil, err
 	}

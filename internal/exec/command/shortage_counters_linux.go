@@ -33,6 +33,8 @@ type shortageCounters struct {
 	// refusalPaths are the pids.events of the agent's cgroups. killPath has the kills for lack of memory that can hit a command.
 	refusalPaths []string
 	killPath     string
+	// overcommitPath has vm.overcommit_memory.
+	overcommitPath string
 	// hasFileLimit is set if the host may refuse a file or pipe with ENFILE, which the kernel does not count.
 	hasFileLimit bool
 
@@ -52,7 +54,7 @@ type forkSample struct {
 }
 
 func newShortageCounters(p *linuxPlatform) *shortageCounters {
-	c := &shortageCounters{hostThreadLimit: 1 << 22, killPath: "/proc/vmstat"}
+	c := &shortageCounters{hostThreadLimit: 1 << 22, killPath: "/proc/vmstat", overcommitPath: "/proc/sys/vm/overcommit_memory"}
 	for path, reservedCount := range map[string]int{"/proc/sys/kernel/pid_max": reservedPIDCount, "/proc/sys/kernel/threads-max": 0} {
 		if counts, _ := kernel.ReadIntegers(path); len(counts) == 1 {
 			c.hostThreadLimit = min(c.hostThreadLimit, int64(counts[0]-reservedCount))
@@ -79,6 +81,16 @@ func newShortageCounters(p *linuxPlatform) *shortageCounters {
 		slog.Info("commands are slower because their system calls are traced", "reason", "the host can reach fs.file-max or fs.pipe-user-pages-hard")
 	}
 	return c
+}
+
+// checkOvercommitMode refuses strict accounting. Under it, ENOMEM depends on all other processes of the host, and the
+// node cannot tell it from the ENOMEM with which a runtime finds its largest reservation in every run.
+func checkOvercommitMode(path string) error {
+	const strictAccounting = 2
+	if modes, _ := kernel.ReadIntegers(path); len(modes) == 1 && modes[0] == strictAccounting { // A host without the file has no such mode.
+		return fmt.Errorf("%w: vm.overcommit_memory is 2, which lets other processes make the allocations of a command fail; set it to 0 or 1", unix.ENOMEM)
+	}
+	return nil
 }
 
 // hasReachableFileLimit reports whether the settings in directory allow ENFILE before memorySize bytes are used up. Those of systemd do not.

@@ -18,6 +18,7 @@ import (
 //
 //   - A write to a volume cannot fail. Tracing begins before the first call that writes to any other path.
 //   - The limits of inotify can refuse only a command that uses it. Tracing begins before that.
+//   - The limits on terminals, keys and pending signals can refuse only a few calls. The result of each of those is read.
 //   - ENFILE needs a limit that the host can reach. With such a limit, every command is traced.
 //   - shortageCounters proves that no fork was refused. If it cannot, the run is discarded, and the next is traced.
 //
@@ -44,10 +45,12 @@ type shortageWatch struct {
 	refusals        tracing.RefusalDetector
 	liveTIDs        map[int]bool
 	peakThreadCount int
+	// followedTIDs holds the threads that stop at system calls until the end of their next one.
+	followedTIDs map[int]bool
 }
 
 func newShortageWatch(t *supervisedTree, handleRefusal func(error), threadLimit int) *shortageWatch {
-	s := &shortageWatch{tracer: t.tracer, counters: t.platform.counters, threadLimit: threadLimit, liveTIDs: map[int]bool{}}
+	s := &shortageWatch{tracer: t.tracer, counters: t.platform.counters, threadLimit: threadLimit, liveTIDs: map[int]bool{}, followedTIDs: map[int]bool{}}
 	s.handleRefusal.Store(&handleRefusal)
 	s.killCount.Store(s.counters.readKillCount())
 	s.writesToDisk.Store(t.volume == nil)
@@ -65,10 +68,36 @@ func (s *shortageWatch) extendWatch(watch *tracing.Watch, config *intercept.Conf
 	if config.ReportsOnlyWrites = config.Handler == nil; config.ReportsOnlyWrites {
 		config.Handler, config.WorkingDirectory = absentObserver{}, ""
 	}
-	s.hasListener, config.HandleQuotaUse = hasListener, s.traceCall
-	if s.hasHostPaths {
-		config.Handler = &hostWriteObserver{Handler: config.Handler, shortages: s, launcherTID: watch.LauncherTID}
-	}
+	s.hasListener, config.HandleQuotaUse, config.HandleRefusableCall = hasListener, s.traceCall, s.traceOneCall
+	s.refusals.LauncherTID = watch.LauncherTID
+	config.Handler = &hostWriteObserver{Handler: config.Handler, shortages: s, launcherTID: watch.LauncherTID}
+}
+
+// traceOneCall is traceCall, but leaves the later calls of tid, and all other threads, untraced.
+func (s *shortageWatch) traceOneCall(tid int) (answer error) {
+	<-s.tracer.SubmitOperation(func() {
+		isTraced := s.refusals.IsInCall(tid) && (s.followedTIDs[tid] || s.watch.StopsAtSystemCalls)
+		if isTraced || tid == s.watch.LauncherTID || s.handleRefusal.Load() == nil {
+			return
+		}
+		// A thread that is followed, and has had no stop at this call, is taking a debugger's single step.
+		isStepping := s.followedTIDs[tid]
+		if s.followedTIDs[tid] = true; s.watch.FollowsSystemCalls == nil {
+			s.watch.FollowsSystemCalls = func(tid int) bool { return s.followedTIDs[tid] }
+			watch := s.watch
+			s.tracer.SetWatch(&watch)
+		}
+		switch {
+		case !s.hasListener:
+		case !isStepping && unix.PtraceInterrupt(tid) == nil:
+			answer = intercept.ErrRestart
+		default:
+			// The call is unchecked, like a write of a thread that has another tracer.
+			s.recordUntracedThread()
+			s.writesToDisk.Store(true)
+		}
+	})
+	return answer
 }
 
 // traceCall returns the answer to a reported call of tid whose result must be read.
@@ -93,21 +122,23 @@ func (s *shortageWatch) handleStop(stop tracing.Stop) (isRefused bool) {
 	}
 	s.liveTIDs[stop.TID] = true
 	s.peakThreadCount = max(s.peakThreadCount, len(s.liveTIDs))
-	if !s.watch.StopsAtSystemCalls {
-		return false
-	}
-	if _, isKnown := s.tracedTIDs.Load(stop.TID); !isKnown && stop.IsSystemCall() {
+	if _, isKnown := s.tracedTIDs.Load(stop.TID); !isKnown && stop.IsSystemCall() && s.watch.StopsAtSystemCalls {
 		s.tracedTIDs.Store(stop.TID, nil)
 	}
 	cause := s.refusals.FindRefusal(stop)
 	if cause != nil {
 		s.reportRefusal(cause)
 	}
+	if stop.IsSystemCall() && !s.refusals.IsInCall(stop.TID) {
+		delete(s.followedTIDs, stop.TID)
+	}
 	return cause != nil
 }
 
 func (s *shortageWatch) handleExit(tid int, status unix.WaitStatus) {
 	delete(s.liveTIDs, tid)
+	delete(s.followedTIDs, tid)
+	s.refusals.ForgetThread(tid)
 	if s.tracedTIDs.Delete(tid); status.Signal() == unix.SIGKILL {
 		s.checkKillCount()
 	}
@@ -168,6 +199,9 @@ func (s *shortageWatch) checkEnd() (hasUncheckedWrites bool) {
 	}
 	if s.hasUntracedThread.Load() {
 		s.checkKillCount()
+	}
+	if err := checkOvercommitMode(s.counters.overcommitPath); err != nil {
+		s.reportRefusal(err)
 	}
 	if !s.isTracedFromStart && s.counters.mayHaveRefusedFork(s.doubtCount) {
 		s.reportRefusal(fmt.Errorf("the node may have refused a fork of the command: %w", unix.EAGAIN))

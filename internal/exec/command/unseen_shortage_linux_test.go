@@ -52,9 +52,6 @@ func TestLimitOfTheHostIsAShortage(t *testing.T) {
 	require.ErrorIs(t, findRefusal(false, unix.SYS_INOTIFY_INIT1, unix.EMFILE, "inotify"), unix.EMFILE)
 	require.ErrorIs(t, findRefusal(false, unix.SYS_INOTIFY_ADD_WATCH, unix.ENOSPC, "inotify"), unix.ENOSPC)
 	require.NoError(t, findRefusal(false, 0, 0, "descriptors"))
-	t.Run("strict overcommit", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "shortages-1", true, findRefusal(true, unix.SYS_MMAP, unix.ENOMEM, "") != nil)
-	})
 }
 
 func TestFileLimitIsReachableOnlyBelowTheMemory(t *testing.T) {

@@ -34,15 +34,11 @@ type tmpfsVolume struct {
 
 // checkVolumeSupport returns why commands on this host cannot have volumes, or nil.
 func (p *linuxPlatform) checkVolumeSupport() error {
-	const strictAccounting = 2
-	overcommitMode, _ := kernel.ReadIntegers("/proc/sys/vm/overcommit_memory") // A host without the file has no such mode.
 	switch {
 	case !p.isIsolated():
 		return errors.New("namespaces are unavailable")
 	case !kernel.HasVersion(6, 6):
 		return errors.New("tmpfs lacks extended attributes and O_DIRECT before Linux 6.6")
-	case len(overcommitMode) == 1 && overcommitMode[0] == strictAccounting:
-		return errors.New("vm.overcommit_memory is 2, which lets tmpfs refuse a write")
 	}
 	return nil
 }

@@ -52,6 +52,10 @@ const (
 	kindSharedObject
 	// kindQuota is a call for Config.HandleQuotaUse.
 	kindQuota
+	// kindRefusable is a call for Config.HandleRefusableCall.
+	kindRefusable
+	// kindSignal is kindRefusable if the call sends a real-time signal. The kernel never refuses another.
+	kindSignal
 	// kindRefused fails with ENOSYS, after which programs use older calls.
 	kindRefused
 )
@@ -170,6 +174,16 @@ var callTable = func() map[uint32]callDescription {
 		unix.SYS_CONNECT:           {kind: kindSocketAddress},
 		multiplexedSocketCall:      {kind: kindMultiplexedSocket},
 		unix.SYS_INOTIFY_INIT1:     {kind: kindQuota},
+		unix.SYS_ADD_KEY:           {kind: kindRefusable},
+		unix.SYS_REQUEST_KEY:       {kind: kindRefusable},
+		unix.SYS_KEYCTL:            {kind: kindRefusable},
+		unix.SYS_TIMER_CREATE:      {kind: kindRefusable},
+		unix.SYS_KILL:              {kind: kindSignal},
+		unix.SYS_TKILL:             {kind: kindSignal},
+		unix.SYS_TGKILL:            {kind: kindSignal},
+		unix.SYS_RT_SIGQUEUEINFO:   {kind: kindSignal},
+		unix.SYS_RT_TGSIGQUEUEINFO: {kind: kindSignal},
+		unix.SYS_PIDFD_SEND_SIGNAL: {kind: kindSignal},
 		unix.SYS_PTRACE:            {kind: kindTrace},
 		unix.SYS_CHROOT:            {kind: kindMount},
 		unix.SYS_MOUNT:             {kind: kindMount},
@@ -183,6 +197,23 @@ var callTable = func() map[uint32]callDescription {
 	maps.Copy(table, legacyCalls)
 	return table
 }()
+
+// firstRealTimeSignal is the kernel's SIGRTMIN.
+const firstRealTimeSignal = 32
+
+// getSignalIndex returns the index of the signal among the arguments of a call of kindSignal.
+func getSignalIndex(number uint32) uint32 {
+	if number == unix.SYS_TGKILL || number == unix.SYS_RT_TGSIGQUEUEINFO {
+		return 2
+	}
+	return 1
+}
+
+// isRefusable reports whether c is for Config.HandleRefusableCall.
+func (c *call) isRefusable() bool {
+	kind := callTable[c.number].kind
+	return kind == kindRefusable || kind == kindSignal && uint32(c.arguments[getSignalIndex(c.number)]) >= firstRealTimeSignal
+}
 
 func applyExchangeFlag(effect Effect, flags uint64) Effect {
 	if flags&unix.RENAME_EXCHANGE != 0 {

@@ -53,7 +53,9 @@ var compatCalls = map[uint32]uint32{
 	428: unix.SYS_OPEN_TREE, 429: unix.SYS_MOVE_MOUNT, 437: unix.SYS_OPENAT2, 439: unix.SYS_FACCESSAT2, 452: unix.SYS_FCHMODAT2,
 	207: unix.SYS_FCHOWN, 277: unix.SYS_MQ_OPEN, 393: unix.SYS_SEMGET, 395: unix.SYS_SHMGET, 399: unix.SYS_MSGGET,
 	94: unix.SYS_FCHMOD, 95: unix.SYS_FCHOWN, 228: unix.SYS_FSETXATTR, 237: unix.SYS_FREMOVEXATTR, 245: unix.SYS_IO_SETUP,
-	291: unix.SYS_INOTIFY_INIT, 332: unix.SYS_INOTIFY_INIT1,
+	291: unix.SYS_INOTIFY_INIT, 332: unix.SYS_INOTIFY_INIT1, 286: unix.SYS_ADD_KEY, 287: unix.SYS_REQUEST_KEY, 288: unix.SYS_KEYCTL,
+	259: unix.SYS_TIMER_CREATE, 37: unix.SYS_KILL, 238: unix.SYS_TKILL, 270: unix.SYS_TGKILL, 178: unix.SYS_RT_SIGQUEUEINFO,
+	335: unix.SYS_RT_TGSIGQUEUEINFO, 424: unix.SYS_PIDFD_SEND_SIGNAL,
 	compatSocketCall: multiplexedSocketCall,
 }
 
@@ -72,10 +74,9 @@ var compatTestCalls = func() map[uint32]uint32 {
 	}
 	// The calls with one check share a native call. Those with 16-bit ids, and setrlimit with its 32-bit limits, count as privileged.
 	for native, numbers := range map[uint32][]uint32{
-		unix.SYS_KILL:        {37, 132, 147, 178, 238, 270, 335, 347, 348, 424},
+		unix.SYS_GETPGID:     {132, 147, 347, 348, 434},
 		unix.SYS_GETGROUPS:   {80, 81, 205, 206},
 		unix.SYS_SHMCTL:      {117, 278, 394, 396, 397, 400, 401, 402, 420},
-		unix.SYS_KEYCTL:      {286, 287, 288},
 		unix.SYS_SETPRIORITY: {34, 97, 154, 156, 289, 351},
 		unix.SYS_CAPSET: {
 			22, 23, 25, 46, 51, 52, 70, 71, 74, 75, 79, 87, 88, 101, 103, 110, 111, 115, 121, 124, 128, 129, 131, 138, 139, 152, 164, 170, 185,

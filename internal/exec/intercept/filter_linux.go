@@ -64,6 +64,9 @@ func filterCall(number uint32, report unix.SockFilter) []unix.SockFilter {
 		return []unix.SockFilter{refuseCall}
 	case kindMultiplexedSocket:
 		return selectArguments(0, report, slices.Sorted(maps.Keys(multiplexedSocketCalls))...)
+	case kindSignal:
+		return slices.Concat([]unix.SockFilter{loadWord(firstArgumentOffset + 8*getSignalIndex(number))},
+			guardBlock(unix.BPF_JGE, firstRealTimeSignal, report), []unix.SockFilter{allowCall})
 	case kindTrace:
 		return selectArguments(0, report, unix.PTRACE_TRACEME, unix.PTRACE_ATTACH, unix.PTRACE_SEIZE)
 	default:

@@ -24,6 +24,8 @@ type Config struct {
 	ReleaseThread func(callerTID, innerTID int) error
 	// HandleQuotaUse, unless nil, reports a call that takes from a quota which all commands of the account share. It may return ErrRestart.
 	HandleQuotaUse func(tid int) error
+	// HandleRefusableCall is HandleQuotaUse for a quota that can refuse only the reported calls: that of keys, or of pending signals.
+	HandleRefusableCall func(tid int) error
 	// ReportsOnlyWrites must be set, and WorkingDirectory empty, if the filter is that of InstallWriteFilter.
 	ReportsOnlyWrites bool
 	// Test must be set if the filter is that of InstallTestFilter.

@@ -120,6 +120,11 @@ func (s *Server) reportCall(c call) error {
 			return nil
 		}
 		return s.config.HandleQuotaUse(c.tid)
+	case kindRefusable, kindSignal:
+		if s.config.HandleRefusableCall == nil || !c.isRefusable() {
+			return nil
+		}
+		return s.config.HandleRefusableCall(c.tid)
 	case kindMount:
 		return handler.HandleUnobservable(errors.New("it tried to mount a file system or to change its root directory"))
 	default:

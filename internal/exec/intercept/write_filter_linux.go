@@ -19,8 +19,8 @@ func InstallWriteFilter() (listener *os.File, err error) { return installListene
 // filterWrite returns the instructions of scopeWrites for a call of callTable, or nil if that scope allows it.
 func filterWrite(number uint32, report unix.SockFilter) []unix.SockFilter {
 	switch description := callTable[number]; {
-	case description.kind == kindRefused:
-		return []unix.SockFilter{refuseCall}
+	case description.kind == kindRefused, description.kind == kindSignal:
+		return filterCall(number, report)
 	case (&call{number: number}).mayAllocate():
 		return []unix.SockFilter{report}
 	case description.kind == kindOpen:
@@ -32,7 +32,7 @@ func filterWrite(number uint32, report unix.SockFilter) []unix.SockFilter {
 
 // mayAllocate reports whether scopeWrites reports c, which must be in callTable and must not be ptrace.
 func (c *call) mayAllocate() bool {
-	return callTable[c.number].kind == kindQuota || slices.ContainsFunc(callTable[c.number].paths, func(argument pathArgument) bool {
+	return callTable[c.number].kind == kindQuota || c.isRefusable() || slices.ContainsFunc(callTable[c.number].paths, func(argument pathArgument) bool {
 		if argument.adjustEffect != nil {
 			return argument.adjustEffect(argument.effect, c.arguments[argument.flagsIndex]).MayAllocate()
 		}

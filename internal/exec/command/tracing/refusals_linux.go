@@ -35,18 +35,32 @@ type RefusalDetector struct {
 	entries map[int]systemCall
 	// IsOwnThreadLimit reports whether a limit of the command, and not one of the node, explains that tid could not fork.
 	IsOwnThreadLimit func(tid int) bool
+	// LauncherTID has the RLIMIT_SIGPENDING with which the command has started.
+	LauncherTID int
 }
 
-// FindRefusal returns nil unless stop shows a refusal. It needs every stop of a Watch with StopsAtSystemCalls.
+// IsInCall reports whether the last stop of tid at a system call was at its entry.
+func (d *RefusalDetector) IsInCall(tid int) bool {
+	_, isInCall := d.entries[tid]
+	return isInCall
+}
+
+// ForgetThread follows the exit of tid.
+func (d *RefusalDetector) ForgetThread(tid int) { delete(d.entries, tid) }
+
+// FindRefusal returns nil unless stop shows a refusal. It needs every stop, and checks the calls at which a thread stops.
 func (d *RefusalDetector) FindRefusal(stop Stop) error {
 	if stop.GetEvent() == 0 && stop.Status.StopSignal() == unix.SIGBUS && isRefusedStore(stop.TID) {
 		return fmt.Errorf("a store of the command to a mapped file failed: %w", unix.ENOSPC)
 	}
+	if d.hasLostSignalDetails(stop) {
+		return errSignalQueueFull
+	}
 	var call systemCall
-	if !stop.IsSystemCall() || !readTraceData(unix.PTRACE_GET_SYSCALL_INFO, stop.TID, &call) {
+	if !stop.IsSystemCall() && stop.GetEvent() != unix.PTRACE_EVENT_SECCOMP || !readTraceData(unix.PTRACE_GET_SYSCALL_INFO, stop.TID, &call) {
 		return nil
 	}
-	if call.operation == unix.PTRACE_SYSCALL_INFO_ENTRY {
+	if call.operation != unix.PTRACE_SYSCALL_INFO_EXIT {
 		if d.entries == nil {
 			d.entries = map[int]systemCall{}
 		}
@@ -63,6 +77,8 @@ func (d *RefusalDetector) FindRefusal(stop Stop) error {
 		return fmt.Errorf("the command could not create a process or thread: %w", errno)
 	case errno == unix.EMFILE && slices.Contains(inotifyCallsByABI[entry.architecture], entry.numberOrResult) && hasFreeDescriptor(stop.TID):
 		return fmt.Errorf("the node's account has reached its limit on inotify instances: %w", errno)
+	case slices.Contains(signalCallsByABI[entry.architecture], entry.numberOrResult) && d.isSignalRefused(stop.TID, errno):
+		return errSignalQueueFull
 	case result > 0 && entry.isShortWrite(stop.TID, int(result)):
 		return fmt.Errorf("a write of the command ended after %d bytes: %w", result, unix.ENOSPC)
 	}
