@@ -38,7 +38,7 @@ These were judged by reasoning.
 
 **shortages-1.** The kernel counts no refusal by `fs.file-max` or by the account's inotify limits. A command is now traced from its first `inotify_init`, and from its start if the host's memory could hold `fs.file-max` files, which systemd's setting rules out.
 Samples of `fs.file-nr` were rejected, because no counter bounds the opens between two. The cost on such a host is not measured. `TestLimitOfTheHostIsAShortage` injects the errors with a filter, since the limits belong to the whole host.
-`ENOMEM` under `vm.overcommit_memory=2` stays open: a runtime that probes for a large reservation gets it in every run, and would then fail like Node.js above. Terminals, keys and pending signals have limits too, from reading.
+Strict overcommit, terminals, keys and pending signals are fixed too: see [shared quotas](watched-commands.md#shared-quotas).
 
 **rebuilds-5.** A local compilation behind `ccache` is now observed, without the paths that `ccache --show-config` names. A hit shows the files that the cache hashes, such as specs, and `.incbin` is never a hit.
 The depfile and the include path still count, since a hit searches nothing. Ignoring all calls of the cache's own process was rejected, because a hit would then show nothing.

@@ -41,4 +41,17 @@ A thread has one tracer. In two runs a command traces its own thread, which igno
 Refusing `ptrace` would fail every debugger and LeakSanitizer. The safe side is not to cache a result with such writes: `TestCommandOnTheDiskThatTracesItselfIsNotCached`.
 The kernel also allows one seccomp listener, so on a host that has its own, a command that is not observed is not watched either.
 
-Not examined: `ENFILE` in a command that is not traced, and allocations that `vm.overcommit_memory=2` refuses.
+## Shared quotas
+
+Four more limits are shared with the rest of the host (shortages-1). The options were judged by reasoning.
+
+| Limit | End | Rejected | Test |
+|---|---|---|---|
+| `vm.overcommit_memory=2` | The node refuses to start, and discards a run at whose end the host has that mode. | Counting each `ENOMEM`: a runtime that probes for its largest reservation gets one in every run. | `TestStrictOvercommitDiscardsARun` |
+| `kernel.pty.max` | The result of an open of a ptmx device is read. | A private devpts: each command has one, but the kernel counts all instances together. | `TestLimitOnTerminalsIsAShortage` |
+| Keys | The results of the three key calls are read. | `ENOSYS`, which would fail programs that work today | `TestLimitOnKeysIsAShortage` |
+| Pending signals | The results of `timer_create` and of the calls that send a real-time signal are read. A full queue after such a call, or at a signal that has no sender, counts too. | A limit for each command: the count belongs to the account. | `TestLimitOnPendingSignalsIsAShortage` |
+
+Only that one call is traced. Tracing from then on, as for inotify, would slow down everything below `timeout`, which creates a timer.
+A signal that loses its sender, or that `kill` merges with an earlier one, leaves no error. The node reads the count at the next stop, so it misses a queue that has room again by then.
+POSIX defines a ptmx device only for `O_RDWR`, and an open for reading alone is not checked.
