@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -29,6 +30,8 @@ type environment struct {
 	link                           longLink
 	// directory holds the workspace and, if the benchmark made them, the binary and the cluster.
 	directory, clusterDirectory string
+	// variables are NAME=value entries for each run of the binary.
+	variables []string
 }
 
 // parameters holds the values for a program's get_param.
@@ -120,7 +123,7 @@ func (e *environment) newCommand(ctx context.Context, arguments ...string) *exec
 	}
 	argv := end.wrapCommand(append([]string{e.binary}, arguments...))
 	command := exec.CommandContext(ctx, argv[0], argv[1:]...)
-	command.Env = append(os.Environ(), "ALLSTOP_CONFIG="+e.configPath)
+	command.Env = slices.Concat(os.Environ(), e.variables, []string{"ALLSTOP_CONFIG=" + e.configPath})
 	// An interrupted run kills its build.
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	command.WaitDelay = interruptTimeout

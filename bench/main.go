@@ -39,6 +39,7 @@ var scenarios = map[string]scenario{
 	"ninja":       defineNinja,
 	"artifacts":   defineArtifacts,
 	"replay":      defineReplay,
+	"team":        defineTeam,
 	"memory":      defineMemory,
 	"distance":    defineDistance,
 	"large":       defineLarge,
