@@ -257,7 +257,8 @@ func (s *poolSession) listStop(ctx context.Context, stopped dapclient.Stopped) e
 		// At a pause, the selected thread may not have started.
 		err = checkStack(frames, err)
 	}
-	if err == nil && len(frames) > 0 {
+	// A thread that is queued, or whose node has fallen silent since the stop, has only a label with its state.
+	if err == nil && (len(frames) > 1 || len(frames) == 1 && frames[0].PresentationHint != "label") {
 		_, err = s.client.GetScope(ctx, frames[0].Id, "Locals")
 	}
 	if s.stopCount++; err == nil && isMultiple(s.stopCount, s.snapshotInterval) {
