@@ -79,6 +79,7 @@ or without work, and result is {"edges", "cached"}.`,
 	set.BoolVar(&flags.showsVersion, "version", false, "print the version of Ninja that this command implements")
 	set.BoolVar(&options.Explains, "explain", false, "say why each edge is out of date, and why the cache did not have its result")
 	set.BoolVar(&flags.ignoresCache, "no-cache", false, "run each edge that is out of date, whatever the cache holds")
+	set.BoolVar(&options.MapsPaths, "map-paths", false, "compile with prefix maps, so that other checkouts share the results (default $"+ninjabuild.MapPathsVariable+")")
 	set.BoolVar(&flags.downloadsTargetsOnly, "targets-only", false, "download only the targets and what local edges need; the rest stays out of date")
 	set.StringArrayVar(&flags.remotePatterns, "remote", nil, "let programs whose name or path matches `PATTERN` run on the pool; repeatable")
 	set.StringArrayVar(&flags.labelAssignments, "label", nil, "use only nodes with the label `KEY=VALUE`; repeatable")

@@ -169,8 +169,10 @@ type analysis struct {
 	searchesDirectory bool
 	// edits are in ascending order.
 	edits []edit
-	// caches and assignments are set only with ignoresPlacement.
+	// caches, compilerEnds and assignments are set only with ignoresPlacement.
 	caches *Caches
+	// compilerEnds has the offset in the command after the name of each compiler with -c, in ascending order.
+	compilerEnds []int
 	// assignments has the variables, as KEY=VALUE, that the command adds to the environment of the present program.
 	assignments []string
 }

@@ -238,6 +238,7 @@ func (a *analysis) checkTool(kind toolKind, found *executable, words []word) err
 		}
 	}
 	if a.tools = append(a.tools, found); a.ignoresPlacement {
+		a.recordCompilation(words)
 		a.result.IsCompilation = len(a.tools) == 1 && kind == compiler && slices.Contains(listTexts(words), "-c")
 		return nil
 	}

@@ -15,12 +15,18 @@ const (
 // FindRole also returns the command without the compiler caches that cannot change its result. Unlike ClassifyCommand, it ignores
 // the flags, variables and wildcards that only tie a tool to the user's machine.
 func (c *Classifier) FindRole(command string) (role Role, text string) {
-	a := analysis{Classifier: c, request: Request{Command: command}, workingDirectory: c.directory, ignoresPlacement: true}
-	switch err := a.checkScript(command, true); {
-	case err != nil || len(a.result.MissingPatterns) > 0 || a.result.Program == "":
+	a, isScript := c.analyzeRole(command)
+	switch {
+	case isScript:
 		return RoleScript, command
 	case a.result.IsCompilation && !a.result.HasAddedProgram && a.caches != nil:
 		return RoleCachedCompilation, a.applyEdits()
 	}
 	return RoleTool, a.applyEdits()
+}
+
+func (c *Classifier) analyzeRole(command string) (a *analysis, isScript bool) {
+	a = &analysis{Classifier: c, request: Request{Command: command}, workingDirectory: c.directory, ignoresPlacement: true}
+	err := a.checkScript(command, true)
+	return a, err != nil || len(a.result.MissingPatterns) > 0 || a.result.Program == ""
 }

@@ -45,6 +45,8 @@ type Options struct {
 
 	IsDryRun, IsVerbose, IsQuiet, Explains                bool
 	KeepsDepfiles, KeepsResponseFiles, RejectsPhonyCycles bool
+	// MapsPaths makes compilers write the paths of the project relative to Directory.
+	MapsPaths bool
 	// IsDropIn selects the exact messages of Ninja 1.13.
 	IsDropIn bool
 
@@ -131,6 +133,9 @@ func newBuild(options Options, executor Executor) (b *build, err error) {
 	}
 	for _, assignment := range keyvalue.FormatEntries(b.Env) {
 		b.environment = keyvalue.SetEntries(b.environment, assignment)
+	}
+	if err := b.readMapPathsVariable(); err != nil {
+		return nil, err
 	}
 	if b.printer, err = newStatusPrinter(&b.Options); err != nil {
 		return nil, err
@@ -248,6 +253,9 @@ func (b *build) parseManifest() (err error) {
 		if edge.Dyndep != nil {
 			b.dyndepUsers[edge.Dyndep] = append(b.dyndepUsers[edge.Dyndep], edge)
 		}
+	}
+	if b.MapsPaths {
+		return b.mapPaths()
 	}
 	return nil
 }

@@ -47,7 +47,11 @@ func (o *observations) addContent(name string, status fileStatus) {
 }
 
 func (b *build) hashRequest() uint64 {
-	return xxhash.Sum64(fmt.Appendf(nil, "%d %q %q %q", snapshotVersion, b.files.path, b.File, b.Targets))
+	request := fmt.Appendf(nil, "%d %q %q %q", snapshotVersion, b.files.path, b.File, b.Targets)
+	if b.MapsPaths {
+		request = fmt.Appendf(request, " %q %q", b.Workspaces, b.RemotePatterns)
+	}
+	return xxhash.Sum64(request)
 }
 
 // writeSnapshot stores the hash of the request, the entries of s, and the CRC-32 of both.

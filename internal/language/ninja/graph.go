@@ -83,6 +83,8 @@ type Edge struct {
 	hasDyndepRestat     bool
 	bindings            []binding
 	scope               *scope
+	// replacedCommand, unless empty, is the value of the variable command.
+	replacedCommand string
 }
 
 var (

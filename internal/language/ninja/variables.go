@@ -93,8 +93,14 @@ func (e *Edge) HasVariable(name string) bool { return e.GetVariable(name) != "" 
 // IsRestat reports whether the manifest or a dyndep file sets restat.
 func (e *Edge) IsRestat() bool { return e.hasDyndepRestat || e.HasVariable("restat") }
 
+// ReplaceCommand sets the variable command. Unlike a binding, it changes the lookup of no other variable.
+func (e *Edge) ReplaceCommand(command string) { e.replacedCommand = command }
+
 // lookUpVariable returns either a value, or the template of the rule.
 func (e *Edge) lookUpVariable(name string) (value string, text template) {
+	if e.replacedCommand != "" && name == "command" {
+		return e.replacedCommand, ""
+	}
 	if value, found := e.findBinding(name); found {
 		return value, ""
 	}
