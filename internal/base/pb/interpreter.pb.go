@@ -2743,7 +2743,9 @@ type Breakpoint struct {
 	// Set by the coordinator unless the breakpoint's session is one of the build's owner.
 	IsOfOtherUser bool `protobuf:"varint,11,opt,name=is_of_other_user,json=isOfOtherUser" json:"is_of_other_user,omitempty"`
 	// If set, a source that a command had as an input must be this one. Otherwise its name suffices.
-	Source        *SourceIdentity `protobuf:"bytes,12,opt,name=source" json:"source,omitempty"`
+	Source *SourceIdentity `protobuf:"bytes,12,opt,name=source" json:"source,omitempty"`
+	// Relative names that end with one of file_aliases, but lead from the build's directory to another file.
+	OtherFiles    []string `protobuf:"bytes,13,rep,name=other_files,json=otherFiles" json:"other_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2858,6 +2860,13 @@ func (x *Breakpoint) GetIsOfOtherUser() bool {
 func (x *Breakpoint) GetSource() *SourceIdentity {
 	if x != nil {
 		return x.Source
+	}
+	return nil
+}
+
+func (x *Breakpoint) GetOtherFiles() []string {
+	if x != nil {
+		return x.OtherFiles
 	}
 	return nil
 }
@@ -3614,7 +3623,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\battached\x18\x01 \x01(\bR\battached\x12&\n" +
 	"\x0fstop_on_failure\x18\x02 \x01(\bR\rstopOnFailure\x12\"\n" +
 	"\rstop_on_entry\x18\x03 \x01(\bR\vstopOnEntry\x128\n" +
-	"\vbreakpoints\x18\x04 \x03(\v2\x16.allstop.v1.BreakpointR\vbreakpoints\"\x86\x03\n" +
+	"\vbreakpoints\x18\x04 \x03(\v2\x16.allstop.v1.BreakpointR\vbreakpoints\"\xa7\x03\n" +
 	"\n" +
 	"Breakpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -3630,7 +3639,9 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\ffile_aliases\x18\n" +
 	" \x03(\tR\vfileAliases\x12'\n" +
 	"\x10is_of_other_user\x18\v \x01(\bR\risOfOtherUser\x122\n" +
-	"\x06source\x18\f \x01(\v2\x1a.allstop.v1.SourceIdentityR\x06source\"`\n" +
+	"\x06source\x18\f \x01(\v2\x1a.allstop.v1.SourceIdentityR\x06source\x12\x1f\n" +
+	"\vother_files\x18\r \x03(\tR\n" +
+	"otherFiles\"`\n" +
 	"\x0eSourceIdentity\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x126\n" +
 	"\vprefix_maps\x18\x02 \x03(\v2\x15.allstop.v1.PrefixMapR\n" +

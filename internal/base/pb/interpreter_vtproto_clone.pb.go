@@ -166,6 +166,11 @@ func (m *Breakpoint) CloneVT() *Breakpoint {
 		copy(tmpContainer, rhs)
 		r.FileAliases = tmpContainer
 	}
+	if rhs := m.OtherFiles; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OtherFiles = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -453,6 +458,15 @@ func (this *Breakpoint) EqualVT(that *Breakpoint) bool {
 	}
 	if !this.Source.EqualVT(that.Source) {
 		return false
+	}
+	if len(this.OtherFiles) != len(that.OtherFiles) {
+		return false
+	}
+	for i, vx := range this.OtherFiles {
+		vy := that.OtherFiles[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }

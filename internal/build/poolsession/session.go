@@ -261,7 +261,7 @@ func (s *Session) submitBuild(ctx context.Context, description BuildDescription,
 		HandleCall: s.dispatcher.handleCall, HandleThreadEnd: s.dispatcher.handleThreadEnd,
 		HandleQuery: userfilecache.HandleSourceQueries(sources.MatchesModule, userfilecache.HandleTestQueries(description.AnswerTestQuery, s.Files.AnswerQuery)),
 		CanSendFile: s.Files.CanSendFile, CanSendOutput: outputPolicy{s.Directory, s.exclusions}.canSendOutput,
-		MatchesModule: sources.MatchesModule, CanLeave: s.canLeave.Load,
+		ReadSource: sources.ReadSource, MatchesModule: sources.MatchesModule, CanLeave: s.canLeave.Load,
 	})
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -37,6 +38,20 @@ type Checker struct {
 // NewChecker reads no file. It must be called before the build runs a command.
 func NewChecker(config Config) *Checker {
 	return &Checker{config: config, startTime: time.Now()}
+}
+
+// ReadSource returns the file of frame if a prefix map has made its name relative to the build directory, and the pool may learn its
+// content. MatchesModule must approve it.
+func (c *Checker) ReadSource(_ context.Context, frame *pb.NativeFrame, sizeLimit int) (clientPath string, content []byte) {
+	if filepath.IsAbs(frame.File) {
+		return "", nil
+	}
+	clientPath = filepath.Join(c.config.Directory, frame.File)
+	if source, err := os.Stat(clientPath); err != nil || !source.Mode().IsRegular() || source.Size() > int64(sizeLimit) || !c.config.CanSendFile(clientPath) {
+		return "", nil
+	}
+	content, _ = os.ReadFile(clientPath) // A stack is useful without its source.
+	return clientPath, content
 }
 
 // MatchesModule reports whether Ninja has compiled the module of candidate from the content that candidate describes.

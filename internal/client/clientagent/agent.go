@@ -47,7 +47,8 @@ type Config struct {
 	CanSendOutput func(argv []string, output []byte) bool
 	// CanLeave, unless nil, reports whether the work could go on without the build. An idle agent then waits for no long outage.
 	CanLeave func() bool
-	// MatchesModule is as in commanddebug.Subject.
+	// ReadSource and MatchesModule are as in commanddebug.Subject.
+	ReadSource    func(ctx context.Context, frame *pb.NativeFrame, sizeLimit int) (clientPath string, content []byte)
 	MatchesModule func(ctx context.Context, candidate *pb.SourceCandidate) bool
 }
 

@@ -34,7 +34,8 @@ func (a *Agent) addCommand(call *Call, local *localCommand) {
 func (a *Agent) assignCommandLocked(call *Call, local *localCommand) {
 	call.command, a.calls.commandThreads[local.process] = local, call.Thread
 	local.subject = &commanddebug.Subject{
-		Build: a.build, Thread: uint32(call.Thread), Command: local.process, MatchesModule: a.config.MatchesModule, RedactArguments: local.redactArguments,
+		Build: a.build, Thread: uint32(call.Thread), Command: local.process, RedactArguments: local.redactArguments,
+		ReadSource: a.config.ReadSource, MatchesModule: a.config.MatchesModule,
 	}
 	a.debugger.AddSubject(local.subject)
 }

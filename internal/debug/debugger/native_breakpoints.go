@@ -52,7 +52,7 @@ func IsNativeFunction(program *pb.Program, name string) bool {
 // a shorter path, so each suffix of its path is an alias, unless the checkout has another file there. Where a build has staged
 // a source under such a name, the content decides. That is the file's, unless a stack has shown shownContent under name.
 func (c *Checkout) SetNativeFile(breakpoint *pb.Breakpoint, name string, shownContent []byte) {
-	breakpoint.IsNative, breakpoint.File, breakpoint.FileAliases, breakpoint.Source = true, normalizePath(name), nil, nil
+	breakpoint.IsNative, breakpoint.File, breakpoint.FileAliases, breakpoint.OtherFiles, breakpoint.Source = true, normalizePath(name), nil, nil, nil
 	if _, err := os.Stat(name); err == nil {
 		name, _ = filepath.Abs(name) // Stat has found the working directory.
 	} else if !IsAbsolutePath(name) {
@@ -78,8 +78,32 @@ func (c *Checkout) SetNativeFile(breakpoint *pb.Breakpoint, name string, shownCo
 			breakpoint.FileAliases = append(breakpoint.FileAliases, suffix)
 		}
 	}
+	c.addUpwardNames(breakpoint, name)
 	breakpoint.FileAliases = append(breakpoint.FileAliases, c.applyPrefixMaps(prefixMaps, normalizePath(name), breakpoint.FileAliases)...)
 	breakpoint.FileAliases = slices.DeleteFunc(breakpoint.FileAliases, func(alias string) bool { return alias == breakpoint.File })
+}
+
+// addUpwardNames decides which of the names that begin with ../ mean the file at absolutePath. A map to relative paths gives such
+// names, which start at the build directory. Any other that ends with an alias matches too, since its start is unknown.
+func (c *Checkout) addUpwardNames(breakpoint *pb.Breakpoint, absolutePath string) {
+	if c.stagesInputs {
+		return
+	}
+	directory, _ := filepath.EvalSymlinks(c.directory) // After an error no name is decided.
+	for prefix := "../"; filepath.Dir(directory) != directory && directory != ""; prefix += "../" {
+		directory = filepath.Dir(directory)
+		for suffix := normalizePath(absolutePath); suffix != ""; _, suffix, _ = strings.Cut(suffix, "/") {
+			candidate := filepath.Join(directory, suffix)
+			if _, err := os.Stat(candidate); err != nil || path.IsAbs(suffix) {
+				continue
+			}
+			if isSameFile(candidate, absolutePath) {
+				breakpoint.FileAliases = append(breakpoint.FileAliases, prefix+suffix)
+			} else {
+				breakpoint.OtherFiles = append(breakpoint.OtherFiles, prefix+suffix)
+			}
+		}
+	}
 }
 
 // resolveNativeBreakpoint completes breakpoint, and returns the errors that do not depend on a program.

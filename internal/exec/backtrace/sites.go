@@ -19,6 +19,7 @@ type SiteQuery struct {
 	Function    string
 	File        string
 	FileAliases []string
+	OtherFiles  []string
 	// ExcludedFiles are elements of SiteList.Files that File does not select after all.
 	ExcludedFiles []string
 	Line          int
@@ -56,8 +57,11 @@ type Site struct {
 
 // matchesFile reports whether q selects the source that debug information calls name, which is clean.
 func (q SiteQuery) matchesFile(name string) bool {
-	if slices.Contains(q.ExcludedFiles, name) {
+	if slices.Contains(q.ExcludedFiles, name) || slices.Contains(q.OtherFiles, name) {
 		return false
+	}
+	if slices.Contains(q.FileAliases, name) {
+		return true
 	}
 	for name = TrimWorkDirectory(name); strings.HasPrefix(name, "../"); {
 		name = name[len("../"):]

@@ -111,7 +111,7 @@ func (f *Follower) locateSites(m *module, tid int, mapped mappedFile, current *v
 	}
 	var queries []backtrace.SiteQuery
 	for _, b := range current.breakpoints {
-		queries = append(queries, backtrace.SiteQuery{Function: b.Function, File: b.File, FileAliases: b.FileAliases, Line: int(b.Line), Condition: b.Condition, LogMessage: b.LogMessage})
+		queries = append(queries, backtrace.SiteQuery{Function: b.Function, File: b.File, FileAliases: b.FileAliases, OtherFiles: b.OtherFiles, Line: int(b.Line), Condition: b.Condition, LogMessage: b.LogMessage})
 	}
 	for _, hook := range hooks {
 		queries = append(queries, backtrace.SiteQuery{Symbol: hook, SystemCalls: systemCallsByHook[hook]})

@@ -46,7 +46,7 @@ type Subject struct {
 	HasTree bool
 	// WriteExport fills an empty directory with the content of an export. It is nil for a command that runs in place.
 	WriteExport func(ctx context.Context, directory string) error
-	// ReadSource is as fileview.UserFiles.ReadSource. It is nil unless the command runs on a user's files.
+	// ReadSource is as fileview.UserFiles.ReadSource. It is nil unless the command runs on a user's files, or in place.
 	ReadSource func(ctx context.Context, frame *pb.NativeFrame, sizeLimit int) (clientPath string, content []byte)
 	// MatchesModule is as sourcecheck.Checker.MatchesModule. It is nil unless the command runs on a user's files, or in place.
 	MatchesModule func(ctx context.Context, candidate *pb.SourceCandidate) bool
