@@ -149,7 +149,8 @@ func TestSendersShareTheSizeLimitOfTheirMailbox(t *testing.T) {
 	const sizeLimit = 10_000
 	lists := [][]*pb.PendingMessage{slices.Repeat([]*pb.PendingMessage{{From: 1}}, 5000), {{From: 2}, {From: 2}}}
 	var box mailbox
-	require.InDelta(t, sizeLimit, box.addSenders(newTestStop(2, "unit"), lists, sizeLimit), 200)
+	stop := newTestStop(2, "unit")
+	require.InDelta(t, sizeLimit, box.addSenders(stop.GetProgram(), stop.FormatThread, lists, sizeLimit), 200)
 	require.Equal(t, 5000, box.Senders[0].MessageCount)
 	require.Less(t, len(box.Senders[0].Messages), sizeLimit/entryOverhead)
 	require.Len(t, box.Senders[1].Messages, 2)

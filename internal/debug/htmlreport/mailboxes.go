@@ -3,6 +3,8 @@ package htmlreport
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"sync"
 
 	"allstop/internal/base/pb"
 	"allstop/internal/base/safetext"
@@ -12,8 +14,7 @@ import (
 
 const (
 	// mailboxBudget is the size in bytes that the senders and messages of all mailboxes share.
-	mailboxBudget    = 4 << 20
-	fullMailboxCount = 10
+	mailboxBudget = 4 << 20
 	// entryOverhead is about the size of a sender or message without its text.
 	entryOverhead = 40
 )
@@ -50,28 +51,46 @@ func fetchMailboxes(ctx context.Context, stop *debugger.Stop) ([]mailbox, error)
 		mailboxes[index].Thread = receiver.ID
 	}
 	if err == nil {
-		fillMailboxes(stop, mailboxes, listsByReceiver)
+		fillMailboxes(stop.GetProgram(), newSenderFormatter(ctx, stop), mailboxes, listsByReceiver)
 	}
 	return mailboxes, err
 }
 
-// fillMailboxes gives each mailbox an equal share of the remaining budget, so the fullest get what the others have left. Thousands
-// of small ones would leave nothing, so half of the budget is reserved for the first fullMailboxCount.
-func fillMailboxes(stop *debugger.Stop, mailboxes []mailbox, listsByReceiver map[uint32][][]*pb.PendingMessage) {
-	remainingSize := mailboxBudget / 2
-	for index := len(mailboxes) - 1; index >= 0; index-- {
-		if index == min(len(mailboxes), fullMailboxCount)-1 {
-			remainingSize = max(remainingSize, 0) + mailboxBudget/2
+// newSenderFormatter returns a function that names a thread. It fetches the names of ended threads at its first call for one.
+func newSenderFormatter(ctx context.Context, stop *debugger.Stop) func(id uint32) string {
+	fetchNames := sync.OnceValues(func() (map[uint32]string, error) { return stop.FetchThreadNames(ctx) })
+	return func(id uint32) string {
+		if _, err := stop.GetThread(id); err != nil {
+			// After an error, the id still identifies the sender.
+			if names, _ := fetchNames(); names[id] != "" {
+				return fmt.Sprintf("%d (%s, ended)", id, safetext.EscapeLine(names[id]))
+			}
 		}
-		remainingSize -= mailboxes[index].addSenders(stop, listsByReceiver[mailboxes[index].Thread], remainingSize/(index+1))
+		return stop.FormatThread(id)
+	}
+}
+
+// fillMailboxes fills the emptiest mailbox first, so the fuller ones get what it has left. Thousands of small ones would leave nothing,
+// so only half of the budget is shared equally, and the other half in inverse proportion to the rank.
+func fillMailboxes(program *pb.Program, formatSender func(uint32) string, mailboxes []mailbox, listsByReceiver map[uint32][][]*pb.PendingMessage) {
+	rankWeight := 0.0
+	for index := range mailboxes {
+		rankWeight += 1 / float64(index+1)
+	}
+	remainingSize, remainingWeight := mailboxBudget, 2*rankWeight
+	for index := len(mailboxes) - 1; index >= 0; index-- {
+		weight := 1/float64(index+1) + rankWeight/float64(len(mailboxes))
+		sizeLimit := int(float64(remainingSize) * weight / remainingWeight)
+		remainingSize -= mailboxes[index].addSenders(program, formatSender, listsByReceiver[mailboxes[index].Thread], sizeLimit)
+		remainingWeight -= weight
 	}
 }
 
 // addSenders adds a sender for each of lists, and then their messages in round-robin order, until their size reaches sizeLimit.
-func (m *mailbox) addSenders(stop *debugger.Stop, lists [][]*pb.PendingMessage, sizeLimit int) (size int) {
+func (m *mailbox) addSenders(program *pb.Program, formatSender func(uint32) string, lists [][]*pb.PendingMessage, sizeLimit int) (size int) {
 	m.SenderCount = len(lists)
 	for _, list := range lists {
-		name := stop.FormatThread(list[0].From)
+		name := formatSender(list[0].From)
 		m.Senders = append(m.Senders, sender{Name: name, MessageCount: len(list)})
 		if size += len(name) + entryOverhead; size >= sizeLimit/2 {
 			break
@@ -79,7 +98,7 @@ func (m *mailbox) addSenders(stop *debugger.Stop, lists [][]*pb.PendingMessage, 
 	}
 	for round := 0; len(lists) > 0 && round < len(lists[0]) && size < sizeLimit; round++ {
 		for index := 0; index < len(m.Senders) && round < len(lists[index]) && size < sizeLimit; index++ {
-			added := newMessage(lists[index][round], stop.GetProgram())
+			added := newMessage(lists[index][round], program)
 			m.Senders[index].Messages = append(m.Senders[index].Messages, added)
 			size += len(added.Value) + entryOverhead
 		}

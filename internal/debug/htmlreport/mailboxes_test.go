@@ -16,7 +16,15 @@ func TestSmallMailboxesLeaveRoomForTheFullest(t *testing.T) {
 		mailboxes[index].Thread, listsByReceiver[uint32(index)] = uint32(index), small
 	}
 	listsByReceiver[0] = slices.Repeat(small, 40)
-	fillMailboxes(newTestStop(2, "unit"), mailboxes, listsByReceiver)
+	for index := uint32(1); index < 20; index++ {
+		listsByReceiver[index] = slices.Repeat(small, 5)
+	}
+	stop := newTestStop(2, "unit")
+	fillMailboxes(stop.GetProgram(), stop.FormatThread, mailboxes, listsByReceiver)
+	for _, filled := range mailboxes[1:20] {
+		require.Len(t, filled.Senders, 5)
+		require.Len(t, filled.Senders[4].Messages, 30)
+	}
 	require.Len(t, mailboxes[0].Senders, 40)
 	require.Len(t, mailboxes[0].Senders[39].Messages, 30)
 }
