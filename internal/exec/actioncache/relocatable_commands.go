@@ -23,7 +23,7 @@ const safeFeatures = `PIC PIE pic pie plt common builtin(-\w+)? freestanding hos
 	`inline inline-functions unroll-loops tree-vectorize tree-loop-vectorize tree-slp-vectorize vectorize slp-vectorize jump-tables merge-all-constants ` +
 	`align-(functions|loops|jumps|labels)(=[\d:]+)? tls-model=[\w-]+ fast-math math-errno finite-math-only trapping-math rounding-math signed-zeros ` +
 	`unsafe-math-optimizations fp-contract=\w+ excess-precision=\w+ float-store (un)?signed-char short-(enums|wchar) ms-extensions gnu89-inline gnu-keywords ` +
-	`sized-deallocation aligned-new char8_t coroutines concepts elide-constructors operator-names access-control implicit-templates ` +
+	`openmp(-simd)? sized-deallocation aligned-new char8_t coroutines concepts elide-constructors operator-names access-control implicit-templates ` +
 	`(template-depth|template-backtrace-limit|constexpr-depth|constexpr-steps|constexpr-ops-limit|constexpr-loop-limit|max-errors|error-limit)[=-]\d+ ` +
 	`color-diagnostics diagnostics-color(=\w+)? diagnostics-show-option message-length=0 use-ld=\w+ debug-types-section standalone-debug limit-debug-info ` +
 	`record-gcc-switches var-tracking(-assignments)? (file|debug|macro)-prefix-map=.* ` +
