@@ -88,26 +88,10 @@ func Test32BitGenerator(t *testing.T) {
 	})
 }
 
-// listenerSource is a program that runs its arguments under a seccomp filter with a listener, as WSL 2 can. The filter allows every call.
-const listenerSource = `#include <fcntl.h>
-#include <linux/filter.h>
-#include <linux/seccomp.h>
-#include <sys/prctl.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-int main(int count, char **arguments) {
-	struct sock_filter allow = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
-	if (geteuid() && prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)) return 125;
-	int listener = syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_NEW_LISTENER, &(struct sock_fprog){1, &allow});
-	if (listener < 0 || fcntl(listener, F_SETFD, 0)) return 125;
-	execvp(arguments[1], arguments + 1);
-	return 127;
-}`
-
 // restrictedHosts set the wrapper of a project to one that imitates a kind of host.
 var restrictedHosts = map[string]func(*project){
 	"seccompListener": func(p *project) {
-		p.writeFile("tools/listener.c", listenerSource)
+		p.writeFile("tools/listener.c", harness.ListenerSource)
 		p.runShell("cc tools/listener.c -o tools/listener")
 		p.wrapper = []string{p.getPath("tools/listener")}
 	},

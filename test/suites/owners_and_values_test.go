@@ -18,13 +18,13 @@ import (
 func TestFileOfAnotherUserInTheProjectKeepsItsOwner(t *testing.T) {
 	c := newAccountComparison(t)
 	directory := c.createCMakeProject("", "touch own other",
-		scriptTest{name: "own", script: "test -O own"}, scriptTest{name: "other", script: "test -O other"})
+		scriptTest{name: "own", script: "test -O own"}, scriptTest{name: "other", script: "test ! -O other"})
 	require.NoError(t, os.Chown(directory+"/data/other", 1234, -1))
 	expected := c.runCTest(directory)
-	require.NotEqual(t, "passed", expected["other"])
+	require.Equal(t, "passed", expected["other"])
 	statuses, log := c.runOnPool(directory)
 	require.Equal(t, expected, statuses, log)
-	require.Contains(t, log, "own: it ran on node-")
+	require.Contains(t, log, "2 ran on nodes")
 }
 
 func TestMappingOfAnInputShowsALaterWrite(t *testing.T) {

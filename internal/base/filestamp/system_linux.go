@@ -27,9 +27,6 @@ func convertStatus(status *syscall.Stat_t) Stamp {
 // CountLinks returns the number of hard links in info, which must come from package os.
 func CountLinks(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).Nlink) }
 
-// GetOwnerID returns the uid of the file with info.
-func GetOwnerID(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).Uid) }
-
 // OpenFile opens path for reading. It neither follows a link nor waits for the writer of a FIFO,
 // either of which may have replaced a regular file since its stamp was read.
 func OpenFile(path string) (*os.File, error) {

@@ -19,9 +19,6 @@ func NewStamp(info fs.FileInfo) Stamp { return Stamp{ChangedNs: info.ModTime().U
 // CountLinks returns 1.
 func CountLinks(fs.FileInfo) int { return 1 }
 
-// GetOwnerID returns the uid of this process.
-func GetOwnerID(fs.FileInfo) int { return os.Geteuid() }
-
 // OpenFile returns errors.ErrUnsupported.
 func OpenFile(string) (*os.File, error) { return nil, errors.ErrUnsupported }
 

@@ -149,6 +149,8 @@ const (
 	FileQueryKind_FILE_QUERY_KIND_CONTENT     FileQueryKind = 3
 	// The fact of a directory with its present modification time. The query is private.
 	FileQueryKind_FILE_QUERY_KIND_DIRECTORY_TIME FileQueryKind = 4
+	// FileAnswer.statuses, for a test. The query is private.
+	FileQueryKind_FILE_QUERY_KIND_STATUS FileQueryKind = 5
 )
 
 // Enum value maps for FileQueryKind.
@@ -159,6 +161,7 @@ var (
 		2: "FILE_QUERY_KIND_LISTING",
 		3: "FILE_QUERY_KIND_CONTENT",
 		4: "FILE_QUERY_KIND_DIRECTORY_TIME",
+		5: "FILE_QUERY_KIND_STATUS",
 	}
 	FileQueryKind_value = map[string]int32{
 		"FILE_QUERY_KIND_UNSPECIFIED":    0,
@@ -166,6 +169,7 @@ var (
 		"FILE_QUERY_KIND_LISTING":        2,
 		"FILE_QUERY_KIND_CONTENT":        3,
 		"FILE_QUERY_KIND_DIRECTORY_TIME": 4,
+		"FILE_QUERY_KIND_STATUS":         5,
 	}
 )
 
@@ -1014,7 +1018,8 @@ type FileQuery struct {
 	// If set, the query is private, and asks only for FileAnswer.matches_module.
 	SourceCandidate *SourceCandidate `protobuf:"bytes,12,opt,name=source_candidate,json=sourceCandidate" json:"source_candidate,omitempty"`
 	// If set, the query is private, and asks only for FileAnswer.test.
-	Test          *TestQuery `protobuf:"bytes,20,opt,name=test" json:"test,omitempty"`
+	Test          *TestQuery   `protobuf:"bytes,20,opt,name=test" json:"test,omitempty"`
+	Status        *StatusQuery `protobuf:"bytes,21,opt,name=status" json:"status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1126,6 +1131,169 @@ func (x *FileQuery) GetTest() *TestQuery {
 	return nil
 }
 
+func (x *FileQuery) GetStatus() *StatusQuery {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+type StatusQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also asks for the entries of the directory.
+	ListsEntries bool `protobuf:"varint,1,opt,name=lists_entries,json=listsEntries" json:"lists_entries,omitempty"`
+	// Also asks for the system paths that other tests have needed.
+	IsFirst       bool `protobuf:"varint,2,opt,name=is_first,json=isFirst" json:"is_first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatusQuery) Reset() {
+	*x = StatusQuery{}
+	mi := &file_allstop_v1_user_files_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatusQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatusQuery) ProtoMessage() {}
+
+func (x *StatusQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_user_files_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatusQuery.ProtoReflect.Descriptor instead.
+func (*StatusQuery) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StatusQuery) GetListsEntries() bool {
+	if x != nil {
+		return x.ListsEntries
+	}
+	return false
+}
+
+func (x *StatusQuery) GetIsFirst() bool {
+	if x != nil {
+		return x.IsFirst
+	}
+	return false
+}
+
+// FileStatus has the fields of lstat that no fact has, because only a test may depend on them.
+type FileStatus struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Path      string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
+	Device    uint64                 `protobuf:"varint,2,opt,name=device" json:"device,omitempty"`
+	Inode     uint64                 `protobuf:"varint,3,opt,name=inode" json:"inode,omitempty"`
+	LinkCount uint32                 `protobuf:"varint,4,opt,name=link_count,json=linkCount" json:"link_count,omitempty"`
+	UserId    uint32                 `protobuf:"varint,5,opt,name=user_id,json=userId" json:"user_id,omitempty"`
+	GroupId   uint32                 `protobuf:"varint,6,opt,name=group_id,json=groupId" json:"group_id,omitempty"`
+	Mode      uint32                 `protobuf:"varint,7,opt,name=mode" json:"mode,omitempty"`
+	// Set for a directory in which a new directory has two links, and one more for each subdirectory.
+	CountsSubdirectories bool `protobuf:"varint,8,opt,name=counts_subdirectories,json=countsSubdirectories" json:"counts_subdirectories,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *FileStatus) Reset() {
+	*x = FileStatus{}
+	mi := &file_allstop_v1_user_files_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileStatus) ProtoMessage() {}
+
+func (x *FileStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_user_files_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileStatus.ProtoReflect.Descriptor instead.
+func (*FileStatus) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FileStatus) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *FileStatus) GetDevice() uint64 {
+	if x != nil {
+		return x.Device
+	}
+	return 0
+}
+
+func (x *FileStatus) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *FileStatus) GetLinkCount() uint32 {
+	if x != nil {
+		return x.LinkCount
+	}
+	return 0
+}
+
+func (x *FileStatus) GetUserId() uint32 {
+	if x != nil {
+		return x.UserId
+	}
+	return 0
+}
+
+func (x *FileStatus) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *FileStatus) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+func (x *FileStatus) GetCountsSubdirectories() bool {
+	if x != nil {
+		return x.CountsSubdirectories
+	}
+	return false
+}
+
 // SourceCandidate is the content of a user's file that a native frame would show.
 type SourceCandidate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1141,7 +1309,7 @@ type SourceCandidate struct {
 
 func (x *SourceCandidate) Reset() {
 	*x = SourceCandidate{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[9]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1321,7 @@ func (x *SourceCandidate) String() string {
 func (*SourceCandidate) ProtoMessage() {}
 
 func (x *SourceCandidate) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[9]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1334,7 @@ func (x *SourceCandidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceCandidate.ProtoReflect.Descriptor instead.
 func (*SourceCandidate) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SourceCandidate) GetPath() string {
@@ -1205,15 +1373,16 @@ type FileAnswer struct {
 	Filters           []*NameFilter          `protobuf:"bytes,2,rep,name=filters" json:"filters,omitempty"`
 	InvalidationCount uint32                 `protobuf:"varint,3,opt,name=invalidation_count,json=invalidationCount" json:"invalidation_count,omitempty"`
 	// Whether the module of FileQuery.source_candidate can have been compiled from that content.
-	MatchesModule bool        `protobuf:"varint,6,opt,name=matches_module,json=matchesModule" json:"matches_module,omitempty"`
-	Test          *TestAnswer `protobuf:"bytes,20,opt,name=test" json:"test,omitempty"`
+	MatchesModule bool          `protobuf:"varint,6,opt,name=matches_module,json=matchesModule" json:"matches_module,omitempty"`
+	Test          *TestAnswer   `protobuf:"bytes,20,opt,name=test" json:"test,omitempty"`
+	Statuses      []*FileStatus `protobuf:"bytes,21,rep,name=statuses" json:"statuses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileAnswer) Reset() {
 	*x = FileAnswer{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[10]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1394,7 @@ func (x *FileAnswer) String() string {
 func (*FileAnswer) ProtoMessage() {}
 
 func (x *FileAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[10]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1407,7 @@ func (x *FileAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileAnswer.ProtoReflect.Descriptor instead.
 func (*FileAnswer) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FileAnswer) GetFacts() []*FileFact {
@@ -1276,6 +1445,13 @@ func (x *FileAnswer) GetTest() *TestAnswer {
 	return nil
 }
 
+func (x *FileAnswer) GetStatuses() []*FileStatus {
+	if x != nil {
+		return x.Statuses
+	}
+	return nil
+}
+
 // FileAnswerBatch is what a node receives. The coordinator logs the answers that several nodes have needed.
 type FileAnswerBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1289,7 +1465,7 @@ type FileAnswerBatch struct {
 
 func (x *FileAnswerBatch) Reset() {
 	*x = FileAnswerBatch{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[11]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1477,7 @@ func (x *FileAnswerBatch) String() string {
 func (*FileAnswerBatch) ProtoMessage() {}
 
 func (x *FileAnswerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[11]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1490,7 @@ func (x *FileAnswerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileAnswerBatch.ProtoReflect.Descriptor instead.
 func (*FileAnswerBatch) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FileAnswerBatch) GetAnswers() [][]byte {
@@ -1364,7 +1540,7 @@ type FileReport struct {
 
 func (x *FileReport) Reset() {
 	*x = FileReport{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[12]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1552,7 @@ func (x *FileReport) String() string {
 func (*FileReport) ProtoMessage() {}
 
 func (x *FileReport) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[12]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1565,7 @@ func (x *FileReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileReport.ProtoReflect.Descriptor instead.
 func (*FileReport) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FileReport) GetFallbackReason() string {
@@ -1478,7 +1654,7 @@ type FileState struct {
 
 func (x *FileState) Reset() {
 	*x = FileState{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[13]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1666,7 @@ func (x *FileState) String() string {
 func (*FileState) ProtoMessage() {}
 
 func (x *FileState) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[13]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1679,7 @@ func (x *FileState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileState.ProtoReflect.Descriptor instead.
 func (*FileState) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FileState) GetFormatVersion() uint32 {
@@ -1551,7 +1727,7 @@ type HashedFile struct {
 
 func (x *HashedFile) Reset() {
 	*x = HashedFile{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[14]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1739,7 @@ func (x *HashedFile) String() string {
 func (*HashedFile) ProtoMessage() {}
 
 func (x *HashedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[14]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1752,7 @@ func (x *HashedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashedFile.ProtoReflect.Descriptor instead.
 func (*HashedFile) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HashedFile) GetPath() string {
@@ -1710,7 +1886,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"TestAnswer\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12/\n" +
 	"\x13private_environment\x18\x02 \x03(\tR\x12privateEnvironment\x12)\n" +
-	"\x10tool_environment\x18\x03 \x03(\tR\x0ftoolEnvironment\"\xc3\x03\n" +
+	"\x10tool_environment\x18\x03 \x03(\tR\x0ftoolEnvironment\"\xf4\x03\n" +
 	"\tFileQuery\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.allstop.v1.FileQueryKindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12%\n" +
@@ -1724,19 +1900,35 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\n" +
 	"is_private\x18\t \x01(\bR\tisPrivate\x12F\n" +
 	"\x10source_candidate\x18\f \x01(\v2\x1b.allstop.v1.SourceCandidateR\x0fsourceCandidate\x12)\n" +
-	"\x04test\x18\x14 \x01(\v2\x15.allstop.v1.TestQueryR\x04test\"\x83\x01\n" +
+	"\x04test\x18\x14 \x01(\v2\x15.allstop.v1.TestQueryR\x04test\x12/\n" +
+	"\x06status\x18\x15 \x01(\v2\x17.allstop.v1.StatusQueryR\x06status\"M\n" +
+	"\vStatusQuery\x12#\n" +
+	"\rlists_entries\x18\x01 \x01(\bR\flistsEntries\x12\x19\n" +
+	"\bis_first\x18\x02 \x01(\bR\aisFirst\"\xea\x01\n" +
+	"\n" +
+	"FileStatus\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
+	"\x06device\x18\x02 \x01(\x04R\x06device\x12\x14\n" +
+	"\x05inode\x18\x03 \x01(\x04R\x05inode\x12\x1d\n" +
+	"\n" +
+	"link_count\x18\x04 \x01(\rR\tlinkCount\x12\x17\n" +
+	"\auser_id\x18\x05 \x01(\rR\x06userId\x12\x19\n" +
+	"\bgroup_id\x18\x06 \x01(\rR\agroupId\x12\x12\n" +
+	"\x04mode\x18\a \x01(\rR\x04mode\x123\n" +
+	"\x15counts_subdirectories\x18\b \x01(\bR\x14countsSubdirectories\"\x83\x01\n" +
 	"\x0fSourceCandidate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x16\n" +
 	"\x06module\x18\x03 \x01(\tR\x06module\x12,\n" +
-	"\x12module_modified_ns\x18\x04 \x01(\x03R\x10moduleModifiedNs\"\xec\x01\n" +
+	"\x12module_modified_ns\x18\x04 \x01(\x03R\x10moduleModifiedNs\"\xa0\x02\n" +
 	"\n" +
 	"FileAnswer\x12*\n" +
 	"\x05facts\x18\x01 \x03(\v2\x14.allstop.v1.FileFactR\x05facts\x120\n" +
 	"\afilters\x18\x02 \x03(\v2\x16.allstop.v1.NameFilterR\afilters\x12-\n" +
 	"\x12invalidation_count\x18\x03 \x01(\rR\x11invalidationCount\x12%\n" +
 	"\x0ematches_module\x18\x06 \x01(\bR\rmatchesModule\x12*\n" +
-	"\x04test\x18\x14 \x01(\v2\x16.allstop.v1.TestAnswerR\x04test\"a\n" +
+	"\x04test\x18\x14 \x01(\v2\x16.allstop.v1.TestAnswerR\x04test\x122\n" +
+	"\bstatuses\x18\x15 \x03(\v2\x16.allstop.v1.FileStatusR\bstatuses\"a\n" +
 	"\x0fFileAnswerBatch\x12\x18\n" +
 	"\aanswers\x18\x01 \x03(\fR\aanswers\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12\x1d\n" +
@@ -1782,13 +1974,14 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x11ProcessConvention\x12\"\n" +
 	"\x1ePROCESS_CONVENTION_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18PROCESS_CONVENTION_CTEST\x10\x01\x12\x1c\n" +
-	"\x18PROCESS_CONVENTION_MESON\x10\x02*\xaa\x01\n" +
+	"\x18PROCESS_CONVENTION_MESON\x10\x02*\xc6\x01\n" +
 	"\rFileQueryKind\x12\x1f\n" +
 	"\x1bFILE_QUERY_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16FILE_QUERY_KIND_LOOKUP\x10\x01\x12\x1b\n" +
 	"\x17FILE_QUERY_KIND_LISTING\x10\x02\x12\x1b\n" +
 	"\x17FILE_QUERY_KIND_CONTENT\x10\x03\x12\"\n" +
-	"\x1eFILE_QUERY_KIND_DIRECTORY_TIME\x10\x04B!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x1eFILE_QUERY_KIND_DIRECTORY_TIME\x10\x04\x12\x1a\n" +
+	"\x16FILE_QUERY_KIND_STATUS\x10\x05B!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_user_files_proto_rawDescOnce sync.Once
@@ -1803,7 +1996,7 @@ func file_allstop_v1_user_files_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_user_files_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_allstop_v1_user_files_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_allstop_v1_user_files_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_allstop_v1_user_files_proto_goTypes = []any{
 	(FileKind)(0),           // 0: allstop.v1.FileKind
 	(ProcessConvention)(0),  // 1: allstop.v1.ProcessConvention
@@ -1817,18 +2010,20 @@ var file_allstop_v1_user_files_proto_goTypes = []any{
 	(*TestQuery)(nil),       // 9: allstop.v1.TestQuery
 	(*TestAnswer)(nil),      // 10: allstop.v1.TestAnswer
 	(*FileQuery)(nil),       // 11: allstop.v1.FileQuery
-	(*SourceCandidate)(nil), // 12: allstop.v1.SourceCandidate
-	(*FileAnswer)(nil),      // 13: allstop.v1.FileAnswer
-	(*FileAnswerBatch)(nil), // 14: allstop.v1.FileAnswerBatch
-	(*FileReport)(nil),      // 15: allstop.v1.FileReport
-	(*FileState)(nil),       // 16: allstop.v1.FileState
-	(*HashedFile)(nil),      // 17: allstop.v1.HashedFile
-	(*ArtifactRef)(nil),     // 18: allstop.v1.ArtifactRef
+	(*StatusQuery)(nil),     // 12: allstop.v1.StatusQuery
+	(*FileStatus)(nil),      // 13: allstop.v1.FileStatus
+	(*SourceCandidate)(nil), // 14: allstop.v1.SourceCandidate
+	(*FileAnswer)(nil),      // 15: allstop.v1.FileAnswer
+	(*FileAnswerBatch)(nil), // 16: allstop.v1.FileAnswerBatch
+	(*FileReport)(nil),      // 17: allstop.v1.FileReport
+	(*FileState)(nil),       // 18: allstop.v1.FileState
+	(*HashedFile)(nil),      // 19: allstop.v1.HashedFile
+	(*ArtifactRef)(nil),     // 20: allstop.v1.ArtifactRef
 }
 var file_allstop_v1_user_files_proto_depIdxs = []int32{
 	0,  // 0: allstop.v1.FileFact.kind:type_name -> allstop.v1.FileKind
 	4,  // 1: allstop.v1.FileFact.entries:type_name -> allstop.v1.DirectoryEntry
-	18, // 2: allstop.v1.FileFact.artifact:type_name -> allstop.v1.ArtifactRef
+	20, // 2: allstop.v1.FileFact.artifact:type_name -> allstop.v1.ArtifactRef
 	0,  // 3: allstop.v1.DirectoryEntry.kind:type_name -> allstop.v1.FileKind
 	3,  // 4: allstop.v1.FileHints.facts:type_name -> allstop.v1.FileFact
 	6,  // 5: allstop.v1.FileHints.invalidations:type_name -> allstop.v1.Invalidations
@@ -1836,20 +2031,22 @@ var file_allstop_v1_user_files_proto_depIdxs = []int32{
 	5,  // 7: allstop.v1.FileHints.filters:type_name -> allstop.v1.NameFilter
 	1,  // 8: allstop.v1.TestOptions.convention:type_name -> allstop.v1.ProcessConvention
 	2,  // 9: allstop.v1.FileQuery.kind:type_name -> allstop.v1.FileQueryKind
-	18, // 10: allstop.v1.FileQuery.lost_artifact:type_name -> allstop.v1.ArtifactRef
-	12, // 11: allstop.v1.FileQuery.source_candidate:type_name -> allstop.v1.SourceCandidate
+	20, // 10: allstop.v1.FileQuery.lost_artifact:type_name -> allstop.v1.ArtifactRef
+	14, // 11: allstop.v1.FileQuery.source_candidate:type_name -> allstop.v1.SourceCandidate
 	9,  // 12: allstop.v1.FileQuery.test:type_name -> allstop.v1.TestQuery
-	3,  // 13: allstop.v1.FileAnswer.facts:type_name -> allstop.v1.FileFact
-	5,  // 14: allstop.v1.FileAnswer.filters:type_name -> allstop.v1.NameFilter
-	10, // 15: allstop.v1.FileAnswer.test:type_name -> allstop.v1.TestAnswer
-	3,  // 16: allstop.v1.FileReport.changes:type_name -> allstop.v1.FileFact
-	17, // 17: allstop.v1.FileState.files:type_name -> allstop.v1.HashedFile
-	18, // 18: allstop.v1.HashedFile.artifact:type_name -> allstop.v1.ArtifactRef
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	12, // 13: allstop.v1.FileQuery.status:type_name -> allstop.v1.StatusQuery
+	3,  // 14: allstop.v1.FileAnswer.facts:type_name -> allstop.v1.FileFact
+	5,  // 15: allstop.v1.FileAnswer.filters:type_name -> allstop.v1.NameFilter
+	10, // 16: allstop.v1.FileAnswer.test:type_name -> allstop.v1.TestAnswer
+	13, // 17: allstop.v1.FileAnswer.statuses:type_name -> allstop.v1.FileStatus
+	3,  // 18: allstop.v1.FileReport.changes:type_name -> allstop.v1.FileFact
+	19, // 19: allstop.v1.FileState.files:type_name -> allstop.v1.HashedFile
+	20, // 20: allstop.v1.HashedFile.artifact:type_name -> allstop.v1.ArtifactRef
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_user_files_proto_init() }
@@ -1864,7 +2061,7 @@ func file_allstop_v1_user_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_user_files_proto_rawDesc), len(file_allstop_v1_user_files_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -235,7 +235,7 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 	if err != nil {
 		return nil, err
 	}
-	if reason := cmp.Or(r.findMaskedVariable(verification.UsedPaths), r.findHardLink(verification.UsedPaths), r.findOtherOwner(verification)); reason != "" {
+	if reason := cmp.Or(r.findMaskedVariable(verification.UsedPaths), r.findHardLink(verification.UsedPaths)); reason != "" {
 		return nil, poolsession.NewFallbackError("%s", reason)
 	}
 	run := &testsuite.Run{
@@ -292,23 +292,6 @@ func (r *testRun) findHardLink(paths []string) string {
 		}
 		if info, err := os.Lstat(name); err == nil && info.Mode().IsRegular() && filestamp.CountLinks(info) > 1 {
 			return fmt.Sprintf("it uses %s, which has %d hard links", name, filestamp.CountLinks(info))
-		}
-	}
-	return ""
-}
-
-// findOtherOwner returns a reason if the test has used a path of the project that a node wrongly shows as the user's own.
-// A run that has used the network cannot move, and the reason would only fail it.
-func (r *testRun) findOtherOwner(verification *userfiles.Verification) string {
-	if verification.UsedNetwork {
-		return ""
-	}
-	for _, name := range slices.Concat(verification.UsedPaths, verification.UsedDirectories) {
-		if !slices.ContainsFunc(r.executor.roots, func(root string) bool { return filetree.IsWithin(name, root) }) {
-			continue
-		}
-		if info, err := os.Lstat(name); err == nil && filestamp.GetOwnerID(info) != os.Geteuid() {
-			return fmt.Sprintf("it uses %s, which belongs to uid %d", name, filestamp.GetOwnerID(info))
 		}
 	}
 	return ""

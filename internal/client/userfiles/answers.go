@@ -57,6 +57,8 @@ func (s *Server) AnswerQuery(ctx context.Context, encoded []byte) ([]byte, error
 		a.message.Facts = append(a.message.Facts, s.observeListing(node, a.startTime))
 	case pb.FileQueryKind_FILE_QUERY_KIND_DIRECTORY_TIME:
 		a.message.Facts = append(a.message.Facts, node.addDirectoryTime(a.observeDirectory(node)))
+	case pb.FileQueryKind_FILE_QUERY_KIND_STATUS:
+		a.addStatuses(node, query.Status)
 	case pb.FileQueryKind_FILE_QUERY_KIND_CONTENT:
 		if err := a.addContent(ctx, node, query); err != nil {
 			return nil, err

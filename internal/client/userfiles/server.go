@@ -51,7 +51,8 @@ type Server struct {
 	policy         *policy
 	state          *stateFiles
 	// top is the node of "/".
-	top *pathNode
+	top         *pathNode
+	commonPaths commonPaths
 
 	mutex sync.RWMutex
 	// records is indexed by the id of a fact.

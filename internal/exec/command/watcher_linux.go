@@ -25,6 +25,7 @@ type watcher struct {
 	// isObserved is set if the command has an Observer. Without hasListener, the command's
 	// system calls arrive as ptrace stops, so no thread may be detached.
 	isObserved, hasListener bool
+	isTest                  bool
 	// crashes is nil for a session, and for an in-place command without Process.RecordsCrashes.
 	crashes      *inspector.CrashRecorder
 	checkReports func(tid int) func()
@@ -41,6 +42,10 @@ func (t *supervisedTree) startWatcher(reply supervisor.Reply, workPath string, o
 	w := &watcher{tracer: t.tracer, launcherTID: t.supervisor.findThread(reply.LauncherTID), isObserved: observer != nil, hasListener: reply.HasListener}
 	w.checkReports = t.newReportCheck()
 	config := intercept.Config{WorkingDirectory: workPath, Handler: observer, ReleaseThread: w.releaseThread, Test: t.test, LauncherTID: w.launcherTID}
+	if w.isTest = t.test != nil; w.isTest {
+		config.Statuses, _ = observer.(intercept.StatusTranslator)
+		config.InterruptThread = w.interruptThread
+	}
 	watch := &tracing.Watch{LauncherTID: w.launcherTID, KeepsStoppedProcesses: w.isObserved, Options: w.getOptions(), HandleEvent: w.handleEvent, HandleStop: w.handleStop}
 	if w.shortages = t.shortages; w.shortages != nil {
 		w.shortages.extendWatch(watch, &config, w.hasListener)
@@ -115,6 +120,8 @@ func (w *watcher) handleStop(stop tracing.Stop) (isHeld bool) {
 			defer w.tracer.ReleaseStops()
 			if report() != nil && stop.TID != w.launcherTID {
 				_ = unix.Kill(stop.TID, unix.SIGKILL) // It may have been killed already.
+			} else if w.isTest {
+				<-w.tracer.SubmitOperation(func() { w.server.CompleteStoppedCall(stop.TID) })
 			}
 		}()
 		return true
@@ -132,6 +139,12 @@ func (w *watcher) handleStop(stop tracing.Stop) (isHeld bool) {
 		return w.crashes.HandleSignal(stop)
 	}
 	return false
+}
+
+// interruptThread implements intercept.Config.InterruptThread.
+func (w *watcher) interruptThread(tid int) (isTraced bool) {
+	<-w.tracer.SubmitOperation(func() { isTraced = unix.PtraceInterrupt(tid) == nil })
+	return isTraced
 }
 
 // releaseThread implements intercept.Config.ReleaseThread. A thread can have only one tracer, so the agent detaches from it.

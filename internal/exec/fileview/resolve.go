@@ -77,6 +77,8 @@ type entry struct {
 	// mayBeRemoved is set if a call may have removed or renamed path or one of its ancestors. isKnownNonLink caches that the
 	// command has created a file other than a link at path, and is valid only while mayBeRemoved is false.
 	mayBeRemoved, isKnownNonLink bool
+	// isNameReleased is set once a test may have removed or renamed the file of fact.
+	isNameReleased bool
 	// isCopiedUp is set once checkFirstWrite has examined the entry.
 	isCopiedUp bool
 	// isResolved is set once a lookup has ended at the entry.

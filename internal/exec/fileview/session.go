@@ -81,6 +81,8 @@ type Session struct {
 	executionID uint64
 	// toolEnvironment is as in pb.TestAnswer.
 	toolEnvironment []string
+	// statuses is nil unless the command is a test.
+	statuses *testStatuses
 	// renamedEntry is the source of a rename whose destination is the next path, or nil.
 	renamedEntry *entry
 	// separatedEntries have copies in layer, which the file cache does not account for.
@@ -237,6 +239,9 @@ func (s *Session) HandlePath(tid int, name string, effect intercept.Effect) erro
 	}
 	e, err := s.observePath(tid, name, effect)
 	err = cmp.Or(err, s.countCall(), s.checkRename(e, effect), s.checkDirectoryMode(e), s.checkProcessPath(tid, e, effect), s.checkFirstWrite(tid, e, effect))
+	if err == nil {
+		err = s.trackOriginal(tid, e, effect)
+	}
 	if err != nil && s.ctx.Err() == nil {
 		s.failCommand(err)
 	}
@@ -324,7 +329,7 @@ func (s *Session) EndTransfers() error {
 	s.cancel()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.failure != nil {
+	if s.statuses.closeFiles(); s.failure != nil {
 		return s.failure
 	}
 	return s.verifyInputs()
@@ -337,6 +342,7 @@ func (s *Session) Close() {
 		return
 	}
 	s.mutex.Lock()
+	s.statuses.closeFiles()
 	s.removeSeparatedFiles()
 	released, isIntact := s.layer, !s.isLayerDamaged
 	s.layer = nil

@@ -37,7 +37,7 @@ func (s *Session) sendTestQuery(usesNetwork bool) (*pb.TestAnswer, error) {
 
 // prepareTest gives process the variables, ids and network of a test.
 func (s *Session) prepareTest(process *command.Process) error {
-	s.executionID = rand.Uint64()
+	s.executionID, s.statuses = rand.Uint64(), newTestStatuses()
 	answer, err := s.sendTestQuery(false)
 	options := s.getTestOptions()
 	s.toolEnvironment = answer.GetToolEnvironment()
@@ -119,7 +119,12 @@ func (s *Session) checkFirstWrite(tid int, e *entry, effect intercept.Effect) er
 	if s.getTestOptions() == nil || e == nil || !isRegular(e.fact) || effect&intercept.Writes == 0 || e.isCopiedUp {
 		return nil
 	}
-	e.isCopiedUp = true
+	// A new file at the path of a removed input is not a copy.
+	if e.isCopiedUp = true; e.isNameReleased {
+		if _, err := os.Lstat(getSandboxPath(tid, e.path)); errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+	}
 	// The kernel may show the path in a layer, so only the name is compared. A process that has just exited has no files.
 	suffix, processPattern := "/"+e.getName(), getSandboxPath(tid, "/proc")+"/[0-9]*"
 	mappingLists, _ := filepath.Glob(processPattern + "/maps")

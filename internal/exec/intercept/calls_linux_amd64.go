@@ -34,6 +34,10 @@ var legacyCalls = map[uint32]callDescription{
 	unix.SYS_FUTIMESAT:    describePaths(newPathAt(0, modifiesAttributes|SetsMetadata|FollowsLink)),
 }
 
+var statusCalls = map[uint32]statusCall{
+	unix.SYS_FSTAT: {1, noArgument}, unix.SYS_NEWFSTATAT: {2, 3}, unix.SYS_STATX: {4, 2}, unix.SYS_STAT: {1, noArgument}, unix.SYS_LSTAT: {1, noArgument},
+}
+
 // compatCalls maps the number of a 32-bit call to a native call that has its paths and flags at the same argument indexes.
 var compatCalls = map[uint32]uint32{
 	5: unix.SYS_OPEN, 8: unix.SYS_CREAT, 9: unix.SYS_LINK, 10: unix.SYS_UNLINK, 11: unix.SYS_EXECVE,
@@ -71,6 +75,7 @@ var compatTestCalls = func() map[uint32]uint32 {
 		213: unix.SYS_SETUID, 215: unix.SYS_SETFSUID, 203: unix.SYS_SETREUID, 208: unix.SYS_SETRESUID,
 		214: unix.SYS_SETGID, 216: unix.SYS_SETFSGID, 204: unix.SYS_SETREGID, 210: unix.SYS_SETRESGID,
 		120: unix.SYS_CLONE, 435: unix.SYS_CLONE3, 310: unix.SYS_UNSHARE, 340: unix.SYS_PRLIMIT64, 54: unix.SYS_IOCTL,
+		28: unix.SYS_FSTAT, 108: unix.SYS_FSTAT, 197: unix.SYS_FSTAT, 64: unix.SYS_GETPPID,
 	}
 	// The calls with one check share a native call. Those with 16-bit ids, and setrlimit with its 32-bit limits, count as privileged.
 	for native, numbers := range map[uint32][]uint32{

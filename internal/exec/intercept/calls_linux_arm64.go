@@ -13,3 +13,5 @@ var (
 	compatCalls, compatTestCalls             map[uint32]uint32
 	legacyPrivilegedCalls, legacyDeviceCalls []uint32
 )
+
+var statusCalls = map[uint32]statusCall{unix.SYS_FSTAT: {1, noArgument}, unix.SYS_NEWFSTATAT: {2, 3}, unix.SYS_STATX: {4, 2}}

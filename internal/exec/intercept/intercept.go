@@ -30,13 +30,17 @@ type Config struct {
 	ReportsOnlyWrites bool
 	// Test must be set if the filter is that of InstallTestFilter.
 	Test *TestSandbox
+	// Statuses, unless nil, needs Test and InterruptThread.
+	Statuses StatusTranslator
+	// InterruptThread must request a ptrace stop of thread tid, at which the tracer calls UndoInterruption. It returns false if the agent does not trace tid.
+	InterruptThread func(tid int) bool
 	// LauncherTID is the thread that has installed that filter. Its calls are not those of the test.
 	LauncherTID int
 }
 
 // TestSandbox is what a test has on a node besides its files and variables.
 type TestSandbox struct {
-	// UserID and GroupID are the ids that the test has, and that it finds as the owner of every file.
+	// UserID and GroupID are the ids that the test has, and that the kernel shows it as the owner of every file.
 	UserID, GroupID uint32
 	// HasPrivateNetwork gives the test a network namespace with only a loopback. Otherwise it has the network of the node.
 	HasPrivateNetwork bool

@@ -28,6 +28,9 @@ type Server struct{}
 // ReadLongLink fails on this system.
 func ReadLongLink(int, string) (string, error) { return "", errUnsupported }
 
+// OpenLongPath fails on this system.
+func OpenLongPath(int, string) (*os.File, error) { return nil, errUnsupported }
+
 // NewServer returns a Server.
 func NewServer(Config) *Server { return &Server{} }
 
@@ -42,6 +45,9 @@ func ContinueCalls(*os.File) error { return errUnsupported }
 
 // PrepareStoppedCall fails on this system.
 func (*Server) PrepareStoppedCall(int) func() error { return func() error { return errUnsupported } }
+
+// CompleteStoppedCall does nothing on this system.
+func (*Server) CompleteStoppedCall(int) {}
 
 // UndoInterruption does nothing on this system.
 func (*Server) UndoInterruption(int, func() bool) {}

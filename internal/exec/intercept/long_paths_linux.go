@@ -73,9 +73,9 @@ func (c *longPathCache) addPath(directory fs.FileInfo, path string) {
 	(*c)[filestamp.NewStamp(directory).Inode] = path
 }
 
-// openLongPath returns an O_PATH file for the absolute path in the root directory of thread
+// OpenLongPath returns an O_PATH file for the absolute path in the root directory of thread
 // tid. path may exceed PATH_MAX. No link is followed.
-func openLongPath(tid int, path string) (*os.File, error) {
+func OpenLongPath(tid int, path string) (*os.File, error) {
 	const flags = unix.O_PATH | unix.O_CLOEXEC
 	descriptor, err := unix.Open(fmt.Sprint("/proc/", tid, "/root"), flags, 0)
 	for path != "" && err == nil {
@@ -94,9 +94,9 @@ func openLongPath(tid int, path string) (*os.File, error) {
 	return os.NewFile(uintptr(descriptor), ""), nil
 }
 
-// resolvesToDirectory reports whether openLongPath finds the directory expected at path.
+// resolvesToDirectory reports whether OpenLongPath finds the directory expected at path.
 func resolvesToDirectory(tid int, path string, expected fs.FileInfo) bool {
-	file, err := openLongPath(tid, path)
+	file, err := OpenLongPath(tid, path)
 	if err != nil {
 		return false
 	}
@@ -108,7 +108,7 @@ func resolvesToDirectory(tid int, path string, expected fs.FileInfo) bool {
 // ReadLongLink is os.Readlink for the absolute path in the root directory of thread tid.
 // path may exceed PATH_MAX, and must have no link among its directories.
 func ReadLongLink(tid int, path string) (string, error) {
-	file, err := openLongPath(tid, path)
+	file, err := OpenLongPath(tid, path)
 	if err != nil {
 		return "", err
 	}

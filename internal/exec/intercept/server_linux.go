@@ -41,6 +41,7 @@ type Server struct {
 	config             Config
 	blockingCalls      blockingCalls
 	hasStoppedPatching atomic.Bool
+	pendingReplies     pendingReplies
 
 	// mutex is held while a call is reported.
 	mutex sync.Mutex
@@ -48,8 +49,8 @@ type Server struct {
 	commonWorkingDirectory string
 	memory                 memoryReader
 	memos                  lookupMemos
-	// hasExecuted is set from the first execve on. The calls before it complete the sandbox.
-	hasExecuted bool
+	// firstProcess has a pid from the first execve on. The calls before it complete the sandbox.
+	firstProcess firstProcess
 	// ownPorts caches isOwnPort.
 	ownPorts map[uint16]bool
 }
@@ -71,9 +72,13 @@ func (s *Server) Close() {
 // StopPatching keeps the Server from changing the code of compilers any further, since breakpoints change it too.
 func (s *Server) StopPatching() { s.hasStoppedPatching.Store(true) }
 
+// isTestCall is false for the calls that complete the sandbox of a test.
+func (s *Server) isTestCall(c *call) bool {
+	return s.config.Test != nil && s.firstProcess.pid != 0 && c.tid != s.config.LauncherTID
+}
+
+// reportCall needs s.mutex.
 func (s *Server) reportCall(c call) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	handler := s.config.Handler
 	if !c.isKnown {
 		return handler.HandleUnobservable(errors.New("it ran a program of another architecture, or made an unknown system call"))
@@ -81,12 +86,14 @@ func (s *Server) reportCall(c call) error {
 	if c.number == multiplexedSocketCall {
 		c = s.memory.unpackSocketCall(c)
 	}
-	if check := testChecks[c.number]; check != nil && s.config.Test != nil && s.hasExecuted && c.tid != s.config.LauncherTID {
+	if check := testChecks[c.number]; check != nil && s.isTestCall(&c) {
 		if err := check(s, &c); err != nil {
 			return err
 		}
 	}
-	s.hasExecuted = s.hasExecuted || c.number == unix.SYS_EXECVE
+	if s.firstProcess.pid == 0 && c.number == unix.SYS_EXECVE {
+		s.firstProcess.pid = c.tid
+	}
 	switch description := callTable[c.number]; description.kind {
 	case kindSocket:
 		if s.config.Test != nil {
@@ -172,13 +179,16 @@ func (s *Server) reportPaths(c *call, description callDescription) error {
 		if err := s.reportPath(c.tid, path, err, effect); err != nil {
 			return err
 		}
-		if s.hasStoppedPatching.Load() || s.config.ReportsOnlyWrites {
+		// A memo would let the kernel answer a repeated stat.
+		if s.hasStoppedPatching.Load() || s.config.ReportsOnlyWrites || s.config.Statuses != nil {
 			s.memos.close()
 		} else if err == nil {
 			s.memos.recordCall(c, effect, name, path)
 		}
 		if description.kind == kindOpen {
-			s.blockingCalls.recordCall(c, name, path)
+			if s.blockingCalls.recordCall(c, name, path); s.isTestCall(c) {
+				return s.checkStatusFile(c.tid, path)
+			}
 		}
 	}
 	return nil

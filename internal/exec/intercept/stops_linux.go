@@ -13,8 +13,31 @@ import (
 // This file serves the tracer of a command. Its exported methods must be called on the tracer's thread, while tid is stopped.
 
 // PrepareStoppedCall reads the call at which tid has a PTRACE_EVENT_SECCOMP stop. Any goroutine may then call report,
-// and the thread must stay stopped until that returns.
+// and the thread must stay stopped until that returns. For a test, CompleteStoppedCall must follow.
 func (s *Server) PrepareStoppedCall(tid int) (report func() error) {
+	c, err := readStoppedCall(tid)
+	return func() error {
+		var answer *reply
+		if err == nil {
+			answer, err = s.handleCall(c)
+		}
+		if answer != nil {
+			s.pendingReplies.addReply(&c, answer)
+		}
+		return err
+	}
+}
+
+// CompleteStoppedCall keeps the kernel from performing the call of PrepareStoppedCall if the agent has done so.
+func (s *Server) CompleteStoppedCall(tid int) {
+	if c, err := readStoppedCall(tid); err == nil {
+		if answer := s.pendingReplies.takeReply(&c); answer != nil {
+			skipCall(tid, answer.writeContent(tid))
+		}
+	}
+}
+
+func readStoppedCall(tid int) (call, error) {
 	// This is struct ptrace_syscall_info.
 	var info struct {
 		_, architecture  uint32
@@ -23,11 +46,9 @@ func (s *Server) PrepareStoppedCall(tid int) (report func() error) {
 		arguments        [6]uint64
 	}
 	if _, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_GET_SYSCALL_INFO, uintptr(tid), unsafe.Sizeof(info), uintptr(unsafe.Pointer(&info)), 0, 0); errno != 0 {
-		return func() error { return os.NewSyscallError("ptrace", errno) }
+		return call{}, os.NewSyscallError("ptrace", errno)
 	}
-	return func() error {
-		return s.reportCall(newCall(tid, info.architecture, uint32(info.number), info.returnAddress, info.arguments))
-	}
+	return newCall(tid, info.architecture, uint32(info.number), info.returnAddress, info.arguments), nil
 }
 
 // isInterruptible reports whether a signal could have interrupted c even without the filter. That is the case

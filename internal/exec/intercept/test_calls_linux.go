@@ -58,6 +58,10 @@ var testChecks = func() map[uint32]testCheck {
 		unix.SYS_SENDTO: checkMessageAddresses, unix.SYS_SENDMSG: checkMessageAddresses, unix.SYS_SENDMMSG: checkMessageAddresses,
 		unix.SYS_PTRACE: func(s *Server, c *call) error { return s.reportProcess(c, c.arguments[1]) },
 	}
+	// Server.handleCall answers these.
+	for _, number := range []uint32{unix.SYS_FSTAT, unix.SYS_GETPPID} {
+		checks[number] = func(*Server, *call) error { return nil }
+	}
 	for _, number := range legacyDeviceCalls {
 		checks[number] = checkDeviceMode(1)
 	}

@@ -1,0 +1,26 @@
+package intercept
+
+// FileStatus holds the fields of stat that differ between a test's client and its node.
+type FileStatus struct {
+	Device, Inode   uint64
+	LinkCount       uint32
+	UserID, GroupID uint32
+	// Mode is st_mode.
+	Mode uint32
+}
+
+// DirectoryEntry is a result of getdents.
+type DirectoryEntry struct {
+	Name  string
+	Inode uint64
+}
+
+// StatusTranslator replaces the node's values in the results of a test's calls with those of its client. Its methods follow
+// Handler.HandlePath for the same call. Their paths are as /proc shows them: without links, and with a suffix if the file is deleted.
+type StatusTranslator interface {
+	// TranslateStatus receives a file of the overlay if isInOverlay is set, and otherwise one of the kernel or the sandbox.
+	// It returns false if the kernel's own result is right.
+	TranslateStatus(tid int, path string, isInOverlay bool, status *FileStatus) (isTranslated bool, err error)
+	// TranslateEntries receives a directory of the overlay.
+	TranslateEntries(path string, entries []DirectoryEntry) error
+}
