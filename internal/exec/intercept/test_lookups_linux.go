@@ -112,8 +112,11 @@ func (l *pathLookup) enterComponent(name string, followsLink bool) (target strin
 	case isInProcfs && followsLink && (name == "self" || name == "thread-self"):
 		return "", l.enterFile(l.getProcessPath(""), 0)
 	case isInProcfs && followsLink:
-		// The links of a process lead to open files, which need not have a path.
-		return "", l.enterFile(name, 0)
+		// The links of a process lead to open files, which need not have a path. Those of the supervisor lead out of the sandbox.
+		if err = l.enterFile(name, 0); err == nil && l.isDirectory() && !l.isInOverlay() && !l.isInProcfs() {
+			err = errUnreproducibleLookup
+		}
+		return "", err
 	case followsLink:
 		var buffer [unix.PathMax]byte
 		if size, err := unix.Readlinkat(l.descriptor, name, buffer[:]); err == nil {
