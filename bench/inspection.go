@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/google/go-dap"
 
@@ -93,16 +94,9 @@ func showStop(ctx context.Context, client *dapclient.Client, stopped dapclient.S
 
 // listStacks requests the thread list and every stack.
 func listStacks(ctx context.Context, client *dapclient.Client, threadCount int, pipelined bool) error {
-	var list dap.ThreadsResponseBody
-	if err := client.CallAdapter(ctx, "threads", nil, &list); err != nil {
+	argumentsList, err := decodeThreadList(ctx, client.SendRequest("threads", nil), threadCount)
+	if err != nil {
 		return err
-	}
-	if len(list.Threads) != threadCount {
-		return fmt.Errorf("threads lists %d threads, expected %d", len(list.Threads), threadCount)
-	}
-	argumentsList := make([]any, len(list.Threads))
-	for index, thread := range list.Threads {
-		argumentsList[index] = dap.StackTraceArguments{ThreadId: thread.Id}
 	}
 	var requests []dapclient.Pending
 	if pipelined {
@@ -112,6 +106,40 @@ func listStacks(ctx context.Context, client *dapclient.Client, threadCount int, 
 		requests = slices.Clone(client.SendSequentially("stackTrace", argumentsList))
 		slices.Reverse(requests)
 	}
+	return checkStacks(ctx, requests)
+}
+
+// timeListing is listStacks, and returns the time without the client's encoding and decoding.
+func timeListing(ctx context.Context, client *dapclient.Client, threadCount int, pipelined bool) (time.Duration, error) {
+	responses, listDuration, err := client.TimeRequests(ctx, "threads", []any{nil}, false)
+	if err != nil {
+		return 0, err
+	}
+	argumentsList, err := decodeThreadList(ctx, responses[0], threadCount)
+	if err != nil {
+		return 0, err
+	}
+	responses, stackDuration, err := client.TimeRequests(ctx, "stackTrace", argumentsList, pipelined)
+	return listDuration + stackDuration, errors.Join(err, checkStacks(ctx, responses))
+}
+
+// decodeThreadList returns the arguments of stackTrace for each thread in the response to request.
+func decodeThreadList(ctx context.Context, request dapclient.Pending, threadCount int) ([]any, error) {
+	var list dap.ThreadsResponseBody
+	if err := request.WaitForResponse(ctx, &list); err != nil {
+		return nil, err
+	}
+	if len(list.Threads) != threadCount {
+		return nil, fmt.Errorf("threads lists %d threads, expected %d", len(list.Threads), threadCount)
+	}
+	argumentsList := make([]any, len(list.Threads))
+	for index, thread := range list.Threads {
+		argumentsList[index] = dap.StackTraceArguments{ThreadId: thread.Id}
+	}
+	return argumentsList, nil
+}
+
+func checkStacks(ctx context.Context, requests []dapclient.Pending) error {
 	for _, request := range requests {
 		var stack dap.StackTraceResponseBody
 		err := request.WaitForResponse(ctx, &stack)

@@ -37,7 +37,7 @@ func defineStormOptions(flags *flag.FlagSet) *stormOptions {
 	flags.IntVar(&options.compilerCount, "compilers", 16, "threads that run CPU-bound commands; two for each core saturate a cluster")
 	flags.IntVar(&options.warmupMs, "warmup-ms", 10000, "build time before anything is measured")
 	flags.IntVar(&options.stepCount, "steps", 100, "steps after the last storm")
-	flags.IntVar(&options.listingCount, "listings", 10, "stops at which all stacks are listed, in each of two ways")
+	flags.IntVar(&options.listingCount, "listings", 10, "stops at which all stacks are listed, in each of four ways")
 	flags.IntVar(&options.snapshotInterval, "snapshot-interval", 1, "epochs between two checks of a whole snapshot, which fetch all pending messages; 0 checks only irregular stops")
 	return options
 }
@@ -52,6 +52,8 @@ type stormRun struct {
 
 	hitToStopped, continueToStopped, hitToShown, steps samples
 	sequentialListings, pipelinedListings              samples
+	// The next two leave out the encoding and decoding in this process.
+	sequentialExchanges, pipelinedExchanges samples
 	// The phases of the storms' stops.
 	hitToOpen, broadcasts, medianReports, lastReports, publications, deliveries samples
 	slowestParks, slowestFreezes, slowestTotals                                 samples
@@ -238,9 +240,14 @@ func (r *stormRun) addStopSamples(stopped dapclient.Stopped) time.Time {
 
 func (r *stormRun) measureStorm(ctx context.Context, stopped dapclient.Stopped) error {
 	hitTime := r.addStopSamples(stopped)
-	listings, pipelined := &r.sequentialListings, len(r.hitToStopped)%2 == 0
+	listings, exchanges, pipelined := &r.sequentialListings, &r.sequentialExchanges, len(r.hitToStopped)%2 == 0
 	if pipelined {
-		listings = &r.pipelinedListings
+		listings, exchanges = &r.pipelinedListings, &r.pipelinedExchanges
+	}
+	if len(*exchanges) < len(*listings) {
+		duration, err := timeListing(ctx, r.client, r.threadCount, pipelined)
+		exchanges.addSample(duration)
+		return err
 	}
 	if len(*listings) < r.listingCount {
 		return listings.measureOperation(func() error { return listStacks(ctx, r.client, r.threadCount, pipelined) })
@@ -285,6 +292,8 @@ func (r *stormRun) listInspectionRows() []row {
 		{"3  first hit to threads, stack and variables", r.hitToShown},
 		{"4  thread list and all stacks, pipelined", r.pipelinedListings},
 		{"4  thread list and all stacks, sequential", r.sequentialListings},
+		{"4  pipelined, without the client's JSON", r.pipelinedExchanges},
+		{"4  sequential, without the client's JSON", r.sequentialExchanges},
 		{"6  step to stopped", r.steps},
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -47,6 +48,8 @@ type Client struct {
 	writer     *bufio.Writer
 	// readMutex is held while reading is suspended.
 	readMutex sync.Mutex
+	// takeContent, unless nil, gets each message first, and returns true if it has taken it.
+	takeContent atomic.Pointer[func(content []byte) bool]
 
 	mu           sync.Mutex
 	lastSequence int
@@ -92,6 +95,9 @@ func (c *Client) readMessages(reader *bufio.Reader) {
 	defer close(c.closed)
 	for {
 		content, err := readContent(reader)
+		if take := c.takeContent.Load(); err == nil && take != nil && (*take)(content) {
+			continue
+		}
 		message := &Message{Time: time.Now()}
 		if err != nil || json.Unmarshal(content, message) != nil {
 			return
