@@ -38,14 +38,14 @@ func (t *threadRun) writeArtifact(content []byte) (*pb.ArtifactRef, error) {
 	var ref *pb.ArtifactRef
 	var err error
 	// The write is part of the thread's time slice, so that concurrent hits after it share an epoch.
-	waker, isFresh, hasWholeSlice := t.waker, t.task.IsFresh(), t.hasWholeSlice
+	waker, isFresh, turn := t.waker, t.task.IsFresh(), t.turn
 	t.setPassConcurrent(isFresh)
 	interruption := t.runIndependentOperation(pb.Activity_ACTIVITY_ARTIFACT, func(context.Context) error {
 		defer b.writePermits.Release(1)
 		ref, err = b.node.artifacts.PutContent(b.id, bytes.NewReader(content), false)
 		return nil
 	})
-	t.waker, t.hasWholeSlice = waker, hasWholeSlice
+	t.waker, t.turn = waker, turn
 	t.task.SetFresh(isFresh)
 	if t.setPassConcurrent(false); interruption != nil {
 		return nil, interruption

@@ -190,12 +190,7 @@ func (t *threadRun) printLine(request *pb.Request, call *pb.CallRecord, match sh
 func (t *threadRun) YieldProcessor() {
 	t.build.Lock()
 	defer t.build.Unlock()
-	if t.hasWholeSlice {
-		t.waker = waker{}
-		t.task.SetFresh(false)
-		t.build.gate.AdvanceStop()
-	}
-	defer func() { t.hasWholeSlice = true }()
+	t.advanceTurn()
 	t.releasePermit()
 	t.task.AgeReservation()
 	if t.storedState == stateCatchingUp {

@@ -8,6 +8,7 @@ import (
 	"allstop/internal/net/mesh"
 	"allstop/internal/net/transport"
 	"allstop/internal/node/buildclock"
+	"allstop/internal/node/gate"
 	"allstop/internal/threads/shard"
 )
 
@@ -25,7 +26,8 @@ func (t *threadRun) waitToSend(request *pb.SendRequest) error {
 	sentMessageCount.Inc()
 	if t.build.gate.AdmitsEnvelopes() {
 		// A stop that waits for this node's marker lets a loop of sends finish.
-		t.hasWholeSlice = false
+		t.turn.hasYielded = false
+		t.build.gate.CountWork(gate.CallStepCount)
 		t.task.SetFresh(true)
 	}
 	receiver := ids.Thread(request.To.Id)

@@ -153,6 +153,39 @@ func (b *build) EstimateDelay(directive *pb.Directive) time.Duration {
 
 func (b *build) HasThreads() bool { return len(b.threads) > 0 }
 
+func (b *build) HasMovingThreads() bool {
+	for _, t := range b.threads {
+		if t.isAtLoggedPosition() || t.storedState == stateRestarting || t.isHeldByHandover() {
+			return true
+		}
+	}
+	return slices.ContainsFunc(b.shards.hosts, (*shardHost).isRestoring)
+}
+
+// turn is a thread's run from a wakeup or a send. It lasts for gate.TurnStepCount, however long the host takes for that.
+type turn struct {
+	// hasYielded is false until the first yield, since the interpreter's count of steps is not known at the wakeup.
+	hasYielded                    bool
+	firstStepCount, lastStepCount uint64
+}
+
+// advanceTurn counts the thread's work at a yield, and ends its turn when that is due.
+func (t *threadRun) advanceTurn() {
+	stepCount := t.interpreter.GetStepCount()
+	if t.task.IsFresh() {
+		// A new run of the interpreter counts from 0.
+		t.build.gate.CountWork(stepCount - min(t.turn.lastStepCount, stepCount))
+	}
+	if !t.turn.hasYielded {
+		t.turn.hasYielded, t.turn.firstStepCount = true, stepCount
+	} else if stepCount-t.turn.firstStepCount >= gate.TurnStepCount {
+		t.waker = waker{}
+		t.task.SetFresh(false)
+	}
+	t.turn.lastStepCount = stepCount
+	t.build.gate.AdvanceStop()
+}
+
 // IsRestoringForCut implements gate.Host. A live stop asks again once a shard has been restored, but a cut is requested only once.
 func (b *build) IsRestoringForCut() bool {
 	return b.participant.GetSequence() == epoch.CutSequence && slices.ContainsFunc(b.shards.hosts, (*shardHost).isRestoring)

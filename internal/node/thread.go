@@ -36,11 +36,9 @@ type thread struct {
 	// isBlocked is set while only another thread can wake this one, and needsBuild while it cannot
 	// proceed unless the whole build runs.
 	isBlocked, needsBuild bool
-	// waker is that of the last wakeup, until the thread has had its time slice.
+	// waker is that of the last wakeup, until the thread has had its turn.
 	waker waker
-	// hasWholeSlice is set from a yield to the next wait. The interpreter counts a wait towards its
-	// time slice, so it may yield immediately after one.
-	hasWholeSlice bool
+	turn  turn
 
 	storedState threadState
 	// isInterpreting is set during interpreter.RunEntry.

@@ -9,6 +9,7 @@ import (
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
+	"allstop/internal/node/gate"
 	"allstop/internal/node/scheduler"
 )
 
@@ -77,7 +78,8 @@ func (t *thread) wakeIfRunnable() {
 
 // enterSafePoint marks the thread as no longer active, and tells the gate, whose report may be waiting for that.
 func (t *thread) enterSafePoint(next scheduler.Status) {
-	t.waker, t.hasWholeSlice = waker{}, false
+	t.waker, t.turn.hasYielded = waker{}, false
+	t.build.gate.CountWork(gate.CallStepCount)
 	t.releasePermit()
 	t.task.EnterSafePoint(next)
 	t.build.gate.AdvanceStop()

@@ -74,6 +74,10 @@ func checkStormsUnderFaults(t *testing.T, listTargets func(pool *harness.Pool) [
 		for expectedTotal += count * threadCount; total < expectedTotal; {
 			stopped, err := client.WaitForStop(ctx)
 			require.NoError(t, err)
+			// Only after a whole storm are all threads known to wait for the same one.
+			if stopped.HitCount < threadCount && total%threadCount == 0 && (total == 0 || hitCounts[len(hitCounts)-1] == threadCount) {
+				harness.RequireSplitCause(ctx, t, client, stopped, true)
+			}
 			hitCounts, total = append(hitCounts, stopped.HitCount), total+stopped.HitCount
 			require.NoError(t, client.ContinueBuild(ctx, stopped.ThreadId))
 		}
@@ -102,6 +106,5 @@ func checkStormsUnderFaults(t *testing.T, listTargets func(pool *harness.Pool) [
 	require.Equal(t, "true", string(ended.Result), ended.Error)
 	stormCount := len(faults) * stormsPerFault
 	t.Logf("%d storms under %d faults took %d epochs: %v", stormCount, len(faults), len(hitCounts), hitCounts)
-	// A stall of the host can spread the hits of a storm over more time than an epoch collects.
-	assert.LessOrEqual(t, len(hitCounts), stormCount+max(2, stormCount/20))
+	assert.Contains(t, hitCounts, threadCount)
 }

@@ -30,6 +30,7 @@ type Timing struct {
 	BroadcastNs, MedianReportNs, LastReportNs, PublishNs int64
 	SlowestNode                                          string
 	SlowestParkNs, SlowestFreezeNs, SlowestTotalNs       int64
+	CoalescingLimit                                      string
 }
 
 // Snapshot is the body of allstop/snapshot and the output of inspect --json.

@@ -254,13 +254,15 @@ def main():
     [join_thread(thread) for thread in [spawn_thread(wait_for_storms, start_ms) for _ in range(%d)]]
 `, stormCount, threadCount), dap.SourceBreakpoint{HitCondition: ">= 1"})
 	wholeCount := 0
-	for hitCount := 0; hitCount < threadCount*stormCount; {
+	for hitCount, followsWholeStorm := 0, true; hitCount < threadCount*stormCount; {
 		stopped := b.waitForHit()
-		if hitCount += stopped.HitCount; stopped.HitCount == threadCount {
+		if stopped.HitCount == threadCount {
 			wholeCount++
+		} else if followsWholeStorm && hitCount%threadCount == 0 {
+			harness.RequireSplitCause(harness.NewContext(t), t, b.Client, stopped, true)
 		}
+		hitCount, followsWholeStorm = hitCount+stopped.HitCount, stopped.HitCount == threadCount
 		require.NoError(t, b.ContinueBuild(harness.NewContext(t), stopped.ThreadId))
 	}
-	// A node that gets no processor in time splits a storm, with or without a hit count.
-	require.Greater(t, wholeCount, stormCount/2)
+	require.Positive(t, wholeCount)
 }

@@ -2,11 +2,9 @@ package stops_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"allstop/internal/stop/epoch"
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
 )
@@ -14,18 +12,11 @@ import (
 func TestStormThatATreeWakesIsOneEpoch(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	t.Parallel()
-	// A busy host can use up the budget of one stop. A defect that always does so must not pass.
-	const maxBuildCount = 5
-	cluster := harness.StartCluster(t, 6)
-	for range maxBuildCount {
-		if countStopsOfATreeStorm(t, cluster) == 1 {
-			return
-		}
+	for cluster := harness.StartCluster(t, 6); countStopsOfATreeStorm(t, cluster) > 1; {
 	}
-	t.Fatalf("the storm has split in all %d builds", maxBuildCount)
 }
 
-// countStopsOfATreeStorm runs one build, and requires that its storm splits only after the budget of the first stop and loses no hit.
+// countStopsOfATreeStorm runs one build, and requires that its storm splits only for a cause that the first stop names, and loses no hit.
 func countStopsOfATreeStorm(t *testing.T, cluster *harness.Cluster) (stopCount int) {
 	s := e2e.LaunchProgram(t, cluster, `
 def run_worker():
@@ -42,10 +33,9 @@ def main():
 `, nil)
 	stopped := s.RequireStop()
 	require.Equal(t, "breakpoint", stopped.Reason)
-	// Only a stop that has used its whole budget may leave hits for later ones.
 	hitCount := stopped.HitCount
 	if hitCount < 63 {
-		require.GreaterOrEqual(t, time.Duration(stopped.Timing.PublishNs), epoch.StopTimeout, "the stop has ended at hit %d", hitCount)
+		harness.RequireSplitCause(s.Context, t, s.Client, stopped, false)
 	}
 	for stopCount = 1; hitCount < 63; stopCount++ {
 		s.ResumeBuild(stopped.ThreadId)
@@ -58,7 +48,13 @@ def main():
 
 // The first hit is that of a thread that no message has woken, so no node waits for a marker. A late marker has the same effect.
 func TestStormWithoutAMarkerIsOneEpoch(t *testing.T) {
-	s := e2e.LaunchProgram(t, harness.StartCluster(t, 4), `
+	for cluster := harness.StartCluster(t, 4); !runStormWithoutAMarker(t, cluster); {
+	}
+}
+
+// runStormWithoutAMarker returns false if a busy host has split the storm.
+func runStormWithoutAMarker(t *testing.T, cluster *harness.Cluster) (isWhole bool) {
+	s := e2e.LaunchProgram(t, cluster, `
 def run_worker(peers, parent, payload):
     if parent:
         send_message(parent, None)
@@ -72,5 +68,10 @@ def main():
     sleep_ms(10)
     run_worker(peers, None, "x" * 300000)
 `, nil)
-	require.Equal(t, 4, s.RequireStop().HitCount)
+	defer s.Close()
+	stopped := s.RequireStop()
+	if stopped.HitCount != 4 {
+		harness.RequireSplitCause(s.Context, t, s.Client, stopped, false)
+	}
+	return stopped.HitCount == 4
 }

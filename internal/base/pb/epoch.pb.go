@@ -271,6 +271,67 @@ func (ThreadState) EnumDescriptor() ([]byte, []int) {
 	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{3}
 }
 
+// CoalescingLimit says why a stop may lack hits that are concurrent with its first one. The highest value prevails.
+type CoalescingLimit int32
+
+const (
+	// Every wakeup that was under way has had its turn.
+	CoalescingLimit_COALESCING_LIMIT_UNSPECIFIED CoalescingLimit = 0
+	// The woken threads of one node have used up its work budget.
+	CoalescingLimit_COALESCING_LIMIT_WORK CoalescingLimit = 1
+	// A node or the coordinator has reached its timeout.
+	CoalescingLimit_COALESCING_LIMIT_TIME CoalescingLimit = 2
+	// A node has resumed or stopped so late that its sleeps do not end with those of the others.
+	CoalescingLimit_COALESCING_LIMIT_CLOCK CoalescingLimit = 3
+	// Threads were moving or replaying, or a session or the coordinator was replaced.
+	CoalescingLimit_COALESCING_LIMIT_RECOVERY CoalescingLimit = 4
+)
+
+// Enum value maps for CoalescingLimit.
+var (
+	CoalescingLimit_name = map[int32]string{
+		0: "COALESCING_LIMIT_UNSPECIFIED",
+		1: "COALESCING_LIMIT_WORK",
+		2: "COALESCING_LIMIT_TIME",
+		3: "COALESCING_LIMIT_CLOCK",
+		4: "COALESCING_LIMIT_RECOVERY",
+	}
+	CoalescingLimit_value = map[string]int32{
+		"COALESCING_LIMIT_UNSPECIFIED": 0,
+		"COALESCING_LIMIT_WORK":        1,
+		"COALESCING_LIMIT_TIME":        2,
+		"COALESCING_LIMIT_CLOCK":       3,
+		"COALESCING_LIMIT_RECOVERY":    4,
+	}
+)
+
+func (x CoalescingLimit) Enum() *CoalescingLimit {
+	p := new(CoalescingLimit)
+	*p = x
+	return p
+}
+
+func (x CoalescingLimit) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CoalescingLimit) Descriptor() protoreflect.EnumDescriptor {
+	return file_allstop_v1_epoch_proto_enumTypes[4].Descriptor()
+}
+
+func (CoalescingLimit) Type() protoreflect.EnumType {
+	return &file_allstop_v1_epoch_proto_enumTypes[4]
+}
+
+func (x CoalescingLimit) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CoalescingLimit.Descriptor instead.
+func (CoalescingLimit) EnumDescriptor() ([]byte, []int) {
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{4}
+}
+
 // Directive is the absolute state that a node must be in. A node ignores one whose term and sequence
 // are below the last it applied; an equal one makes it repeat its answer. A node's gate is closed
 // until its first directive.
@@ -1688,7 +1749,8 @@ type Report struct {
 	FreezeNs int64 `protobuf:"varint,9,opt,name=freeze_ns,json=freezeNs" json:"freeze_ns,omitempty"`
 	TotalNs  int64 `protobuf:"varint,10,opt,name=total_ns,json=totalNs" json:"total_ns,omitempty"`
 	// From a client agent, which has no shards: the threads whose commands have not frozen.
-	UnconfirmedThreads []uint32 `protobuf:"varint,20,rep,packed,name=unconfirmed_threads,json=unconfirmedThreads" json:"unconfirmed_threads,omitempty"`
+	UnconfirmedThreads []uint32        `protobuf:"varint,20,rep,packed,name=unconfirmed_threads,json=unconfirmedThreads" json:"unconfirmed_threads,omitempty"`
+	CoalescingLimit    CoalescingLimit `protobuf:"varint,11,opt,name=coalescing_limit,json=coalescingLimit,enum=allstop.v1.CoalescingLimit" json:"coalescing_limit,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1791,6 +1853,13 @@ func (x *Report) GetUnconfirmedThreads() []uint32 {
 		return x.UnconfirmedThreads
 	}
 	return nil
+}
+
+func (x *Report) GetCoalescingLimit() CoalescingLimit {
+	if x != nil {
+		return x.CoalescingLimit
+	}
+	return CoalescingLimit_COALESCING_LIMIT_UNSPECIFIED
 }
 
 // PendingMessage is a message that was sent and not yet returned by receive_message.
@@ -2584,7 +2653,7 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\baccepted\x18\x05 \x03(\x04R\baccepted\x12B\n" +
 	"\x0eunacknowledged\x18\x06 \x03(\v2\x1a.allstop.v1.EnvelopeHeaderR\x0eunacknowledged\x12\x1d\n" +
 	"\n" +
-	"line_count\x18\a \x01(\x04R\tlineCount\"\xd0\x02\n" +
+	"line_count\x18\a \x01(\x04R\tlineCount\"\x98\x03\n" +
 	"\x06Report\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1b\n" +
@@ -2596,7 +2665,8 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\tfreeze_ns\x18\t \x01(\x03R\bfreezeNs\x12\x19\n" +
 	"\btotal_ns\x18\n" +
 	" \x01(\x03R\atotalNs\x12/\n" +
-	"\x13unconfirmed_threads\x18\x14 \x03(\rR\x12unconfirmedThreadsJ\x04\b\a\x10\b\"\x9f\x02\n" +
+	"\x13unconfirmed_threads\x18\x14 \x03(\rR\x12unconfirmedThreads\x12F\n" +
+	"\x10coalescing_limit\x18\v \x01(\x0e2\x1b.allstop.v1.CoalescingLimitR\x0fcoalescingLimitJ\x04\b\a\x10\b\"\x9f\x02\n" +
 	"\x0ePendingMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x1a\n" +
@@ -2676,7 +2746,13 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x14THREAD_STATE_STOPPED\x10\x01\x12\x1c\n" +
 	"\x18THREAD_STATE_UNCONFIRMED\x10\x02\x12\x1c\n" +
 	"\x18THREAD_STATE_UNREACHABLE\x10\x03\x12\x15\n" +
-	"\x11THREAD_STATE_LOST\x10\x04B!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x11THREAD_STATE_LOST\x10\x04*\xa4\x01\n" +
+	"\x0fCoalescingLimit\x12 \n" +
+	"\x1cCOALESCING_LIMIT_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15COALESCING_LIMIT_WORK\x10\x01\x12\x19\n" +
+	"\x15COALESCING_LIMIT_TIME\x10\x02\x12\x1a\n" +
+	"\x16COALESCING_LIMIT_CLOCK\x10\x03\x12\x1d\n" +
+	"\x19COALESCING_LIMIT_RECOVERY\x10\x04B!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_epoch_proto_rawDescOnce sync.Once
@@ -2690,90 +2766,92 @@ func file_allstop_v1_epoch_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_epoch_proto_rawDescData
 }
 
-var file_allstop_v1_epoch_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_allstop_v1_epoch_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_allstop_v1_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_allstop_v1_epoch_proto_goTypes = []any{
 	(Mode)(0),                // 0: allstop.v1.Mode
 	(HitReason)(0),           // 1: allstop.v1.HitReason
 	(Activity)(0),            // 2: allstop.v1.Activity
 	(ThreadState)(0),         // 3: allstop.v1.ThreadState
-	(*Directive)(nil),        // 4: allstop.v1.Directive
-	(*DeliveryRound)(nil),    // 5: allstop.v1.DeliveryRound
-	(*LinkPosition)(nil),     // 6: allstop.v1.LinkPosition
-	(*Step)(nil),             // 7: allstop.v1.Step
-	(*StepOrigin)(nil),       // 8: allstop.v1.StepOrigin
-	(*GateStatus)(nil),       // 9: allstop.v1.GateStatus
-	(*StopRequest)(nil),      // 10: allstop.v1.StopRequest
-	(*StepBlocked)(nil),      // 11: allstop.v1.StepBlocked
-	(*Hit)(nil),              // 12: allstop.v1.Hit
-	(*NativeHit)(nil),        // 13: allstop.v1.NativeHit
-	(*NativeCrash)(nil),      // 14: allstop.v1.NativeCrash
-	(*NativeMessage)(nil),    // 15: allstop.v1.NativeMessage
-	(*ThreadInfo)(nil),       // 16: allstop.v1.ThreadInfo
-	(*ThreadReport)(nil),     // 17: allstop.v1.ThreadReport
-	(*EnvelopeHeader)(nil),   // 18: allstop.v1.EnvelopeHeader
-	(*ShardReport)(nil),      // 19: allstop.v1.ShardReport
-	(*Report)(nil),           // 20: allstop.v1.Report
-	(*PendingMessage)(nil),   // 21: allstop.v1.PendingMessage
-	(*NodeRequest)(nil),      // 22: allstop.v1.NodeRequest
-	(*DumpRequest)(nil),      // 23: allstop.v1.DumpRequest
-	(*StoredPart)(nil),       // 24: allstop.v1.StoredPart
-	(*MessageFilter)(nil),    // 25: allstop.v1.MessageFilter
-	(*NodeResponse)(nil),     // 26: allstop.v1.NodeResponse
-	(*HitCountRequest)(nil),  // 27: allstop.v1.HitCountRequest
-	(*HitCountResponse)(nil), // 28: allstop.v1.HitCountResponse
-	nil,                      // 29: allstop.v1.GateStatus.AnsweredPassCountsEntry
-	nil,                      // 30: allstop.v1.GateStatus.SatisfiedPassCountsEntry
-	nil,                      // 31: allstop.v1.ThreadReport.AcceptedSequencesEntry
-	(*BreakpointSet)(nil),    // 32: allstop.v1.BreakpointSet
-	(StepKind)(0),            // 33: allstop.v1.StepKind
-	(*NativeFrame)(nil),      // 34: allstop.v1.NativeFrame
-	(*Value)(nil),            // 35: allstop.v1.Value
-	(*Query)(nil),            // 36: allstop.v1.Query
-	(*ArtifactRef)(nil),      // 37: allstop.v1.ArtifactRef
-	(*QueryResult)(nil),      // 38: allstop.v1.QueryResult
+	(CoalescingLimit)(0),     // 4: allstop.v1.CoalescingLimit
+	(*Directive)(nil),        // 5: allstop.v1.Directive
+	(*DeliveryRound)(nil),    // 6: allstop.v1.DeliveryRound
+	(*LinkPosition)(nil),     // 7: allstop.v1.LinkPosition
+	(*Step)(nil),             // 8: allstop.v1.Step
+	(*StepOrigin)(nil),       // 9: allstop.v1.StepOrigin
+	(*GateStatus)(nil),       // 10: allstop.v1.GateStatus
+	(*StopRequest)(nil),      // 11: allstop.v1.StopRequest
+	(*StepBlocked)(nil),      // 12: allstop.v1.StepBlocked
+	(*Hit)(nil),              // 13: allstop.v1.Hit
+	(*NativeHit)(nil),        // 14: allstop.v1.NativeHit
+	(*NativeCrash)(nil),      // 15: allstop.v1.NativeCrash
+	(*NativeMessage)(nil),    // 16: allstop.v1.NativeMessage
+	(*ThreadInfo)(nil),       // 17: allstop.v1.ThreadInfo
+	(*ThreadReport)(nil),     // 18: allstop.v1.ThreadReport
+	(*EnvelopeHeader)(nil),   // 19: allstop.v1.EnvelopeHeader
+	(*ShardReport)(nil),      // 20: allstop.v1.ShardReport
+	(*Report)(nil),           // 21: allstop.v1.Report
+	(*PendingMessage)(nil),   // 22: allstop.v1.PendingMessage
+	(*NodeRequest)(nil),      // 23: allstop.v1.NodeRequest
+	(*DumpRequest)(nil),      // 24: allstop.v1.DumpRequest
+	(*StoredPart)(nil),       // 25: allstop.v1.StoredPart
+	(*MessageFilter)(nil),    // 26: allstop.v1.MessageFilter
+	(*NodeResponse)(nil),     // 27: allstop.v1.NodeResponse
+	(*HitCountRequest)(nil),  // 28: allstop.v1.HitCountRequest
+	(*HitCountResponse)(nil), // 29: allstop.v1.HitCountResponse
+	nil,                      // 30: allstop.v1.GateStatus.AnsweredPassCountsEntry
+	nil,                      // 31: allstop.v1.GateStatus.SatisfiedPassCountsEntry
+	nil,                      // 32: allstop.v1.ThreadReport.AcceptedSequencesEntry
+	(*BreakpointSet)(nil),    // 33: allstop.v1.BreakpointSet
+	(StepKind)(0),            // 34: allstop.v1.StepKind
+	(*NativeFrame)(nil),      // 35: allstop.v1.NativeFrame
+	(*Value)(nil),            // 36: allstop.v1.Value
+	(*Query)(nil),            // 37: allstop.v1.Query
+	(*ArtifactRef)(nil),      // 38: allstop.v1.ArtifactRef
+	(*QueryResult)(nil),      // 39: allstop.v1.QueryResult
 }
 var file_allstop_v1_epoch_proto_depIdxs = []int32{
 	0,  // 0: allstop.v1.Directive.mode:type_name -> allstop.v1.Mode
-	7,  // 1: allstop.v1.Directive.step:type_name -> allstop.v1.Step
-	32, // 2: allstop.v1.Directive.breakpoints:type_name -> allstop.v1.BreakpointSet
-	5,  // 3: allstop.v1.Directive.delivery_round:type_name -> allstop.v1.DeliveryRound
-	6,  // 4: allstop.v1.DeliveryRound.awaited:type_name -> allstop.v1.LinkPosition
-	33, // 5: allstop.v1.Step.kind:type_name -> allstop.v1.StepKind
-	8,  // 6: allstop.v1.Step.origin:type_name -> allstop.v1.StepOrigin
-	13, // 7: allstop.v1.Step.native:type_name -> allstop.v1.NativeHit
+	8,  // 1: allstop.v1.Directive.step:type_name -> allstop.v1.Step
+	33, // 2: allstop.v1.Directive.breakpoints:type_name -> allstop.v1.BreakpointSet
+	6,  // 3: allstop.v1.Directive.delivery_round:type_name -> allstop.v1.DeliveryRound
+	7,  // 4: allstop.v1.DeliveryRound.awaited:type_name -> allstop.v1.LinkPosition
+	34, // 5: allstop.v1.Step.kind:type_name -> allstop.v1.StepKind
+	9,  // 6: allstop.v1.Step.origin:type_name -> allstop.v1.StepOrigin
+	14, // 7: allstop.v1.Step.native:type_name -> allstop.v1.NativeHit
 	0,  // 8: allstop.v1.GateStatus.mode:type_name -> allstop.v1.Mode
-	29, // 9: allstop.v1.GateStatus.answered_pass_counts:type_name -> allstop.v1.GateStatus.AnsweredPassCountsEntry
-	30, // 10: allstop.v1.GateStatus.satisfied_pass_counts:type_name -> allstop.v1.GateStatus.SatisfiedPassCountsEntry
-	8,  // 11: allstop.v1.StepBlocked.origin:type_name -> allstop.v1.StepOrigin
+	30, // 9: allstop.v1.GateStatus.answered_pass_counts:type_name -> allstop.v1.GateStatus.AnsweredPassCountsEntry
+	31, // 10: allstop.v1.GateStatus.satisfied_pass_counts:type_name -> allstop.v1.GateStatus.SatisfiedPassCountsEntry
+	9,  // 11: allstop.v1.StepBlocked.origin:type_name -> allstop.v1.StepOrigin
 	1,  // 12: allstop.v1.Hit.reason:type_name -> allstop.v1.HitReason
-	13, // 13: allstop.v1.Hit.native:type_name -> allstop.v1.NativeHit
-	34, // 14: allstop.v1.NativeHit.frames:type_name -> allstop.v1.NativeFrame
-	15, // 15: allstop.v1.NativeHit.messages:type_name -> allstop.v1.NativeMessage
-	14, // 16: allstop.v1.NativeHit.crash:type_name -> allstop.v1.NativeCrash
-	16, // 17: allstop.v1.ThreadReport.info:type_name -> allstop.v1.ThreadInfo
+	14, // 13: allstop.v1.Hit.native:type_name -> allstop.v1.NativeHit
+	35, // 14: allstop.v1.NativeHit.frames:type_name -> allstop.v1.NativeFrame
+	16, // 15: allstop.v1.NativeHit.messages:type_name -> allstop.v1.NativeMessage
+	15, // 16: allstop.v1.NativeHit.crash:type_name -> allstop.v1.NativeCrash
+	17, // 17: allstop.v1.ThreadReport.info:type_name -> allstop.v1.ThreadInfo
 	3,  // 18: allstop.v1.ThreadReport.state:type_name -> allstop.v1.ThreadState
 	2,  // 19: allstop.v1.ThreadReport.activity:type_name -> allstop.v1.Activity
-	31, // 20: allstop.v1.ThreadReport.accepted_sequences:type_name -> allstop.v1.ThreadReport.AcceptedSequencesEntry
-	16, // 21: allstop.v1.EnvelopeHeader.spawn:type_name -> allstop.v1.ThreadInfo
-	17, // 22: allstop.v1.ShardReport.threads:type_name -> allstop.v1.ThreadReport
-	18, // 23: allstop.v1.ShardReport.unacknowledged:type_name -> allstop.v1.EnvelopeHeader
-	12, // 24: allstop.v1.Report.hits:type_name -> allstop.v1.Hit
-	19, // 25: allstop.v1.Report.shards:type_name -> allstop.v1.ShardReport
-	35, // 26: allstop.v1.PendingMessage.value:type_name -> allstop.v1.Value
-	36, // 27: allstop.v1.NodeRequest.query:type_name -> allstop.v1.Query
-	25, // 28: allstop.v1.NodeRequest.messages:type_name -> allstop.v1.MessageFilter
-	23, // 29: allstop.v1.NodeRequest.dump:type_name -> allstop.v1.DumpRequest
-	37, // 30: allstop.v1.StoredPart.artifact:type_name -> allstop.v1.ArtifactRef
-	21, // 31: allstop.v1.MessageFilter.after:type_name -> allstop.v1.PendingMessage
-	38, // 32: allstop.v1.NodeResponse.query:type_name -> allstop.v1.QueryResult
-	21, // 33: allstop.v1.NodeResponse.messages:type_name -> allstop.v1.PendingMessage
-	24, // 34: allstop.v1.NodeResponse.dump:type_name -> allstop.v1.StoredPart
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	32, // 20: allstop.v1.ThreadReport.accepted_sequences:type_name -> allstop.v1.ThreadReport.AcceptedSequencesEntry
+	17, // 21: allstop.v1.EnvelopeHeader.spawn:type_name -> allstop.v1.ThreadInfo
+	18, // 22: allstop.v1.ShardReport.threads:type_name -> allstop.v1.ThreadReport
+	19, // 23: allstop.v1.ShardReport.unacknowledged:type_name -> allstop.v1.EnvelopeHeader
+	13, // 24: allstop.v1.Report.hits:type_name -> allstop.v1.Hit
+	20, // 25: allstop.v1.Report.shards:type_name -> allstop.v1.ShardReport
+	4,  // 26: allstop.v1.Report.coalescing_limit:type_name -> allstop.v1.CoalescingLimit
+	36, // 27: allstop.v1.PendingMessage.value:type_name -> allstop.v1.Value
+	37, // 28: allstop.v1.NodeRequest.query:type_name -> allstop.v1.Query
+	26, // 29: allstop.v1.NodeRequest.messages:type_name -> allstop.v1.MessageFilter
+	24, // 30: allstop.v1.NodeRequest.dump:type_name -> allstop.v1.DumpRequest
+	38, // 31: allstop.v1.StoredPart.artifact:type_name -> allstop.v1.ArtifactRef
+	22, // 32: allstop.v1.MessageFilter.after:type_name -> allstop.v1.PendingMessage
+	39, // 33: allstop.v1.NodeResponse.query:type_name -> allstop.v1.QueryResult
+	22, // 34: allstop.v1.NodeResponse.messages:type_name -> allstop.v1.PendingMessage
+	25, // 35: allstop.v1.NodeResponse.dump:type_name -> allstop.v1.StoredPart
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_epoch_proto_init() }
@@ -2794,7 +2872,7 @@ func file_allstop_v1_epoch_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_epoch_proto_rawDesc), len(file_allstop_v1_epoch_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,

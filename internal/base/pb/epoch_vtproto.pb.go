@@ -1339,6 +1339,11 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.CoalescingLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CoalescingLimit))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.TotalNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TotalNs))
 		i--
@@ -2528,6 +2533,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.TotalNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TotalNs))
+	}
+	if m.CoalescingLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CoalescingLimit))
 	}
 	if len(m.UnconfirmedThreads) > 0 {
 		l = 0
@@ -6457,6 +6465,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TotalNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoalescingLimit", wireType)
+			}
+			m.CoalescingLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CoalescingLimit |= CoalescingLimit(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

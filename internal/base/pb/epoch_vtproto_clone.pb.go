@@ -260,6 +260,7 @@ func (m *Report) CloneVT() *Report {
 	r.ParkNs = m.ParkNs
 	r.FreezeNs = m.FreezeNs
 	r.TotalNs = m.TotalNs
+	r.CoalescingLimit = m.CoalescingLimit
 	if rhs := m.Hits; rhs != nil {
 		tmpContainer := make([]*Hit, len(rhs))
 		for k, v := range rhs {
@@ -734,6 +735,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.TotalNs != that.TotalNs {
+		return false
+	}
+	if this.CoalescingLimit != that.CoalescingLimit {
 		return false
 	}
 	if len(this.UnconfirmedThreads) != len(that.UnconfirmedThreads) {

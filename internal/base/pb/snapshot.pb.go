@@ -486,10 +486,11 @@ type StopTiming struct {
 	LastReportNs   int64 `protobuf:"varint,5,opt,name=last_report_ns,json=lastReportNs" json:"last_report_ns,omitempty"`
 	PublishNs      int64 `protobuf:"varint,6,opt,name=publish_ns,json=publishNs" json:"publish_ns,omitempty"`
 	// The last node to report, with the durations from its Report.
-	SlowestNode     ids.Node `protobuf:"bytes,7,opt,name=slowest_node,json=slowestNode" json:"slowest_node,omitempty"`
-	SlowestParkNs   int64    `protobuf:"varint,8,opt,name=slowest_park_ns,json=slowestParkNs" json:"slowest_park_ns,omitempty"`
-	SlowestFreezeNs int64    `protobuf:"varint,9,opt,name=slowest_freeze_ns,json=slowestFreezeNs" json:"slowest_freeze_ns,omitempty"`
-	SlowestTotalNs  int64    `protobuf:"varint,10,opt,name=slowest_total_ns,json=slowestTotalNs" json:"slowest_total_ns,omitempty"`
+	SlowestNode     ids.Node        `protobuf:"bytes,7,opt,name=slowest_node,json=slowestNode" json:"slowest_node,omitempty"`
+	SlowestParkNs   int64           `protobuf:"varint,8,opt,name=slowest_park_ns,json=slowestParkNs" json:"slowest_park_ns,omitempty"`
+	SlowestFreezeNs int64           `protobuf:"varint,9,opt,name=slowest_freeze_ns,json=slowestFreezeNs" json:"slowest_freeze_ns,omitempty"`
+	SlowestTotalNs  int64           `protobuf:"varint,10,opt,name=slowest_total_ns,json=slowestTotalNs" json:"slowest_total_ns,omitempty"`
+	CoalescingLimit CoalescingLimit `protobuf:"varint,11,opt,name=coalescing_limit,json=coalescingLimit,enum=allstop.v1.CoalescingLimit" json:"coalescing_limit,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -594,6 +595,13 @@ func (x *StopTiming) GetSlowestTotalNs() int64 {
 	return 0
 }
 
+func (x *StopTiming) GetCoalescingLimit() CoalescingLimit {
+	if x != nil {
+		return x.CoalescingLimit
+	}
+	return CoalescingLimit_COALESCING_LIMIT_UNSPECIFIED
+}
+
 var File_allstop_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_snapshot_proto_rawDesc = "" +
@@ -646,7 +654,7 @@ const file_allstop_v1_snapshot_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x1f\n" +
 	"\x05Stack\x12\x16\n" +
-	"\x06frames\x18\x01 \x03(\rR\x06frames\"\x8c\x03\n" +
+	"\x06frames\x18\x01 \x03(\rR\x06frames\"\xd4\x03\n" +
 	"\n" +
 	"StopTiming\x12)\n" +
 	"\x11first_hit_unix_ns\x18\x01 \x01(\x03R\x0efirstHitUnixNs\x12 \n" +
@@ -661,7 +669,8 @@ const file_allstop_v1_snapshot_proto_rawDesc = "" +
 	"\x0fslowest_park_ns\x18\b \x01(\x03R\rslowestParkNs\x12*\n" +
 	"\x11slowest_freeze_ns\x18\t \x01(\x03R\x0fslowestFreezeNs\x12(\n" +
 	"\x10slowest_total_ns\x18\n" +
-	" \x01(\x03R\x0eslowestTotalNsB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	" \x01(\x03R\x0eslowestTotalNs\x12F\n" +
+	"\x10coalescing_limit\x18\v \x01(\x0e2\x1b.allstop.v1.CoalescingLimitR\x0fcoalescingLimitB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_snapshot_proto_rawDescOnce sync.Once
@@ -687,6 +696,7 @@ var file_allstop_v1_snapshot_proto_goTypes = []any{
 	(*ThreadInfo)(nil),     // 7: allstop.v1.ThreadInfo
 	(ThreadState)(0),       // 8: allstop.v1.ThreadState
 	(Activity)(0),          // 9: allstop.v1.Activity
+	(CoalescingLimit)(0),   // 10: allstop.v1.CoalescingLimit
 }
 var file_allstop_v1_snapshot_proto_depIdxs = []int32{
 	1,  // 0: allstop.v1.Snapshot.threads:type_name -> allstop.v1.SnapshotThread
@@ -699,11 +709,12 @@ var file_allstop_v1_snapshot_proto_depIdxs = []int32{
 	9,  // 7: allstop.v1.SnapshotThread.activity:type_name -> allstop.v1.Activity
 	5,  // 8: allstop.v1.SnapshotNode.labels:type_name -> allstop.v1.SnapshotNode.LabelsEntry
 	8,  // 9: allstop.v1.SnapshotNode.state:type_name -> allstop.v1.ThreadState
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 10: allstop.v1.StopTiming.coalescing_limit:type_name -> allstop.v1.CoalescingLimit
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_snapshot_proto_init() }

@@ -511,6 +511,11 @@ func (m *StopTiming) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CoalescingLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CoalescingLimit))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.SlowestTotalNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowestTotalNs))
 		i--
@@ -787,6 +792,9 @@ func (m *StopTiming) SizeVT() (n int) {
 	}
 	if m.SlowestTotalNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlowestTotalNs))
+	}
+	if m.CoalescingLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CoalescingLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2314,6 +2322,25 @@ func (m *StopTiming) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SlowestTotalNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoalescingLimit", wireType)
+			}
+			m.CoalescingLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CoalescingLimit |= CoalescingLimit(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

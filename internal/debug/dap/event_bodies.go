@@ -27,6 +27,9 @@ type revisionBody struct {
 	Revision uint32    `json:"revision"`
 }
 
+// coalescingLimitNames is indexed by pb.CoalescingLimit.
+var coalescingLimitNames = map[int32]string{1: "work", 2: "time", 3: "clock", 4: "recovery"}
+
 // timingBody mirrors pb.StopTiming.
 type timingBody struct {
 	FirstHitUnixNs  int64  `json:"firstHitUnixNs"`
@@ -39,4 +42,5 @@ type timingBody struct {
 	SlowestParkNs   int64  `json:"slowestParkNs"`
 	SlowestFreezeNs int64  `json:"slowestFreezeNs"`
 	SlowestTotalNs  int64  `json:"slowestTotalNs"`
+	CoalescingLimit string `json:"coalescingLimit,omitempty"`
 }

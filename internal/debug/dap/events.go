@@ -212,6 +212,7 @@ func (a *adapter) writeStopped(allThreadsStopped bool) {
 		Timing: timingBody{
 			timing.GetFirstHitUnixNs(), timing.GetOpenUnixNs(), timing.GetBroadcastNs(), timing.GetMedianReportNs(), timing.GetLastReportNs(),
 			timing.GetPublishNs(), string(timing.GetSlowestNode()), timing.GetSlowestParkNs(), timing.GetSlowestFreezeNs(), timing.GetSlowestTotalNs(),
+			coalescingLimitNames[int32(timing.GetCoalescingLimit())],
 		},
 	}
 	if a.editor.hasNarrowLabels {

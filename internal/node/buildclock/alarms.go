@@ -160,3 +160,16 @@ func (c *Clock) HoldReadingForSleeps(maxDuration time.Duration) (duration time.D
 	c.minReadingNs, c.offsetNs = now.ReadingNs, min(c.offsetNs, now.ReadingNs-now.runningNs-int64(duration))
 	return duration
 }
+
+// HasOverdueSleeps reports whether a sleep has not ended although the reading has reached its deadline.
+func (c *Clock) HasOverdueSleeps() (found bool) {
+	readingNs := c.ReadNs()
+	for _, queue := range []*btree.BTreeG[*Alarm]{c.alarms.byReading, c.alarms.byRunningTime} {
+		queue.Ascend(func(a *Alarm) bool {
+			// An absolute deadline that has only just passed lacks no running time.
+			found = found || !a.isTimeout && a.deadline.ReadingNs <= readingNs && a.deadline.runningNs > 0
+			return !found && a.deadline.ReadingNs <= readingNs
+		})
+	}
+	return found
+}

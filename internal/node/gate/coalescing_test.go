@@ -9,6 +9,7 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/node/scheduler"
+	"allstop/internal/stop/epoch"
 )
 
 func (f *fixture) HostsShard(id ids.Shard) bool { return id == 0 }
@@ -76,36 +77,60 @@ func TestWakerSendsOneMarkerAfterItsLastEnvelope(t *testing.T) {
 	})
 }
 
-func TestStallsDoNotCountAsRunTime(t *testing.T) {
+// requireLimit lets the closed gate report.
+func (f *fixture) requireLimit(t *testing.T, expected pb.CoalescingLimit) {
+	close(f.confirmation)
+	f.passTime(epoch.ReportTimeout)
+	require.Equal(t, 1, f.reportCount)
+	require.Equal(t, expected, f.lastLimit)
+}
+
+func TestSlowThreadsKeepTheirTurnsUntilTheTimeout(t *testing.T) {
 	runGateTest(t, func(t *testing.T, f *fixture) {
 		task := f.scheduler.NewTask(nil, nil)
 		task.LeaveSafePoint(true)
 		f.stopForHit(new(uint32(0)))
-		for range 2 {
-			f.passTime(maxRunTime)
+		for range coalescingTimeout/time.Millisecond - 1 {
+			f.passTime(time.Millisecond)
+			f.gate.CountWork(CallStepCount)
 			f.gate.AdvanceStop()
 			require.Equal(t, Coalescing, f.gate.GetPhase())
 		}
 		task.EnterSafePoint(scheduler.Parked)
 		f.gate.AdvanceStop()
 		require.Equal(t, Closed, f.gate.GetPhase())
+		f.requireLimit(t, pb.CoalescingLimit_COALESCING_LIMIT_UNSPECIFIED)
 	})
 }
 
-func TestThreadsThatNeverPauseGetMaxRunTimeInEachPhase(t *testing.T) {
+func TestThreadsThatNeverPauseGetMaxStepCountInEachPhase(t *testing.T) {
 	runGateTest(t, func(t *testing.T, f *fixture) {
 		f.scheduler.NewTask(nil, nil).LeaveSafePoint(true)
 		f.stopForHit(new(uint32(0)))
+		f.passTime(coalescingWindow)
 		for _, phase := range []Phase{Coalescing, Closing} {
-			for range maxRunTime / time.Millisecond {
+			for range maxStepCount / TurnStepCount {
 				require.Equal(t, phase, f.gate.GetPhase())
-				f.passTime(time.Millisecond)
+				f.gate.CountWork(TurnStepCount)
 				f.gate.AdvanceStop()
 			}
 			require.Len(t, f.sentMarkers, 1)
 		}
 		require.Equal(t, Closed, f.gate.GetPhase())
+		f.requireLimit(t, pb.CoalescingLimit_COALESCING_LIMIT_WORK)
 	})
+}
+
+func TestSleepThatLacksRunningTimeIsAwaitedOrReported(t *testing.T) {
+	for delay, expected := range map[time.Duration]pb.CoalescingLimit{maxWindowExtension: 0, 2 * maxWindowExtension: pb.CoalescingLimit_COALESCING_LIMIT_CLOCK} {
+		runGateTest(t, func(t *testing.T, f *fixture) {
+			clock := f.gate.config.Clock
+			alarm := clock.SetAlarmAfter(clock.ReadInstant(), int64(delay), func() {})
+			f.gate.ApplyDirective(1, &pb.Directive{Sequence: 2, Mode: pb.Mode_MODE_STOP, Coalesce: true, ClockNs: int64(delay)}, false, time.Now())
+			f.requireLimit(t, expected)
+			require.Equal(t, expected == 0, alarm.HasFired())
+		})
+	}
 }
 
 func TestWokenThreadGetsItsTimeSliceAfterALostMarker(t *testing.T) {
@@ -113,7 +138,8 @@ func TestWokenThreadGetsItsTimeSliceAfterALostMarker(t *testing.T) {
 		f.scheduler.NewTask(nil, nil).LeaveSafePoint(true)
 		f.stopForHit(new(uint32(1)))
 		f.requirePhaseAfter(t, coalescingTimeout, Closing)
-		f.requirePhaseAfter(t, maxRunTime, Closed)
+		f.requirePhaseAfter(t, minClosingTime, Closed)
+		f.requireLimit(t, pb.CoalescingLimit_COALESCING_LIMIT_TIME)
 	})
 }
 

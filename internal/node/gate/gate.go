@@ -43,6 +43,8 @@ type Host interface {
 	EstimateDelay(directive *pb.Directive) time.Duration
 	// HasThreads reports whether any thread is on this node.
 	HasThreads() bool
+	// HasMovingThreads reports whether a handover or a replay keeps any thread from its turn.
+	HasMovingThreads() bool
 	// IsRestoringForCut reports whether the cut of a failed build waits for the event log of a shard.
 	IsRestoringForCut() bool
 	// HasAwaitedReplays reports whether a report would show a thread at its next statement, if its replay ended first.

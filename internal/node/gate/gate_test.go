@@ -25,6 +25,7 @@ type fixture struct {
 	hasHeldOutput  bool
 	hasThreads     bool
 	reportCount    int
+	lastLimit      pb.CoalescingLimit
 	lastStatus     *pb.GateStatus
 	directiveDelay time.Duration
 	// The node hosts shard 0.
@@ -36,6 +37,7 @@ type fixture struct {
 func (f *fixture) AcceptDirective(*pb.Directive, []*pb.Hit) {}
 func (f *fixture) ApplyPhase(Phase)                         {}
 func (f *fixture) IsRestoringForCut() bool                  { return false }
+func (f *fixture) HasMovingThreads() bool                   { return false }
 func (f *fixture) HasAwaitedReplays() bool                  { return false }
 func (f *fixture) HasConcurrentPasses() bool                { return false }
 func (f *fixture) GetStepOrigin() *pb.StepOrigin            { return nil }
@@ -77,6 +79,7 @@ func runClosedGateTest(t *testing.T, test func(*testing.T, *fixture)) {
 				}
 				if frame.GetReport() != nil {
 					f.reportCount++
+					f.lastLimit = frame.GetReport().CoalescingLimit
 				}
 			},
 		})

@@ -104,7 +104,7 @@ func (g *Gate) moveGate(directive *pb.Directive, readingNs int64) {
 			// The clock may have gained a lead between the directive to stop and the end of Coalescing.
 			g.config.Clock.DropLead(readingNs)
 		}
-		g.resumedEpoch = directive.Epoch
+		g.resumedEpoch, g.coalescing.limit = directive.Epoch, pb.CoalescingLimit_COALESCING_LIMIT_UNSPECIFIED
 		g.setPhase(Open)
 		g.config.Clock.StartAt(readingNs)
 	case epoch.GateStepping:
@@ -175,6 +175,7 @@ func (g *Gate) sendReport(pending *pendingReport, now time.Time) {
 	report := g.config.Participant.NewReport(g.config.Clock.ReadNs())
 	report.ParkNs = int64(cmp.Or(pending.parkTime, now).Sub(pending.receiveTime))
 	report.FreezeNs = int64(cmp.Or(pending.freezeTime, now).Sub(pending.receiveTime))
+	report.CoalescingLimit = g.coalescing.limit
 	g.config.Host.DescribeState(report)
 	duration := time.Since(pending.receiveTime)
 	report.TotalNs = int64(duration)

@@ -232,7 +232,9 @@ type directiveVariant struct {
 
 // directMembers sends each of members its absolute state, under a new sequence. Equal directives form one Broadcast.
 func (c *Coordinator) directMembers(members []*member, now time.Time) {
-	c.sequence++
+	if c.sequence++; c.phase == PhaseStopping && c.stop.coalescedRequest == nil && len(members) > 0 {
+		c.stop.recordLimit(pb.CoalescingLimit_COALESCING_LIMIT_RECOVERY)
+	}
 	broadcastIndexes := map[directiveVariant]int{}
 	for _, m := range members {
 		variant := directiveVariant{c.chooseMode(m), c.consumedHits[m.nodeIncarnation], !m.hasBreakpoints}

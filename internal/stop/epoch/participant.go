@@ -10,6 +10,9 @@ import (
 const (
 	// ReportTimeout is the time from a directive until a participant reports even if some threads have not stopped. It lists those as unconfirmed.
 	ReportTimeout = 170 * time.Millisecond
+	// CoalescingTimeout bounds the time for which a participant waits for concurrent hits. Only overload or a failure
+	// reaches it. It leaves a node 80 ms of StopTimeout to report.
+	CoalescingTimeout = 150 * time.Millisecond
 	// CutSequence is that of the directive that stops a failed build. No other directive of its term can override it.
 	CutSequence = 1<<64 - 1
 )

@@ -1,6 +1,10 @@
 package epoch
 
-import "time"
+import (
+	"time"
+
+	"allstop/internal/base/pb"
+)
 
 // publishIfReady moves an unpublished stop to the state that decision.go chooses. It follows every event that can change a fact.
 func (c *Coordinator) publishIfReady(now time.Time) {
@@ -64,6 +68,9 @@ func (c *Coordinator) describeCut(r *revision) cutFacts {
 
 func (c *Coordinator) publishFirstRevision(r *revision, hasCause bool, now time.Time) {
 	s := c.stop
+	if !now.Before(s.budgetEnd) {
+		s.recordLimit(pb.CoalescingLimit_COALESCING_LIMIT_TIME)
+	}
 	c.advanceClock(r, now)
 	c.describeStop(r.Snapshot)
 	if s.record != nil {

@@ -108,6 +108,9 @@ func (c *Coordinator) openEpoch(s *stop, now time.Time) {
 	wasStepping := c.phase == PhaseStepping && c.step != nil
 	c.phase, c.stop = PhaseStopping, s
 	c.clock.stopAt(now)
+	if request := s.coalescedRequest; request != nil && c.limitHitClock(request.ClockNs, now) < request.ClockNs {
+		s.recordLimit(pb.CoalescingLimit_COALESCING_LIMIT_CLOCK)
+	}
 	// After a step, only the stepping node gets a directive. The others have not run, so their reports still hold.
 	// A node that has joined during the step is awaited too, but not one that missed the previous deadline.
 	for _, m := range c.members {
@@ -146,7 +149,9 @@ func (c *Coordinator) HandleReport(node ids.Node, report *snapshot.Report, now t
 	if m.report != nil && m.report.Sequence >= report.Sequence && m.report.UnconfirmedCount <= report.UnconfirmedCount {
 		return
 	}
-	m.report = report
+	if m.report = report; c.phase == PhaseStopping {
+		c.stop.recordLimit(report.CoalescingLimit)
+	}
 	if c.phase == PhaseStopping && m.awaited && report.UnconfirmedCount == 0 && !c.lacksRecoveredShard(m) {
 		m.awaited = false
 		c.stop.recordReport(node, report, now)
@@ -174,6 +179,13 @@ func (c *Coordinator) listLateNodes() (names []ids.Node) {
 		return nil
 	}
 	return names
+}
+
+// recordLimit must precede the publication of s.
+func (s *stop) recordLimit(limit pb.CoalescingLimit) {
+	if s.isCoalesced || s.inherited {
+		s.timing.CoalescingLimit = max(s.timing.CoalescingLimit, limit)
+	}
 }
 
 func (s *stop) recordReport(node ids.Node, report *snapshot.Report, now time.Time) {
