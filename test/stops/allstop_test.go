@@ -18,6 +18,7 @@ import (
 func TestStormOpensOneEpoch(t *testing.T) {
 	cluster := harness.StartCluster(t, 8)
 	for !runStorm(t, cluster) {
+		t.Log("the storm is repeated in a new build")
 	}
 }
 

@@ -13,6 +13,7 @@ func TestStormThatATreeWakesIsOneEpoch(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	t.Parallel()
 	for cluster := harness.StartCluster(t, 6); countStopsOfATreeStorm(t, cluster) > 1; {
+		t.Log("the storm is repeated in a new build")
 	}
 }
 
@@ -49,6 +50,7 @@ def main():
 // The first hit is that of a thread that no message has woken, so no node waits for a marker. A late marker has the same effect.
 func TestStormWithoutAMarkerIsOneEpoch(t *testing.T) {
 	for cluster := harness.StartCluster(t, 4); !runStormWithoutAMarker(t, cluster); {
+		t.Log("the storm is repeated in a new build")
 	}
 }
 
