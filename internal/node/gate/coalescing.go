@@ -21,8 +21,10 @@ import (
 const (
 	// coalescingWindow is on the build clock. It covers one millisecond, and a program's rounding of times to milliseconds.
 	coalescingWindow = 2 * time.Millisecond
-	// TurnStepCount is the work of one turn, in the interpreter's steps: about half a millisecond. CallStepCount is what a wait or a send counts for.
-	TurnStepCount, CallStepCount = 1 << 14, 1 << 7
+	// TurnStepCount is the work of one turn, in the interpreter's steps: about half a millisecond.
+	TurnStepCount = 1 << 14
+	// CallStepCount is what a wait or a send counts for.
+	CallStepCount = 1 << 7
 	// maxStepCount bounds the work of all threads in each of the two phases, since they may never all pause.
 	maxStepCount = 1 << 21
 	// coalescingTimeout bounds both phases together, except that Closing always gets minClosingTime.
