@@ -12,7 +12,7 @@ const (
 	// coalescingWindow is how much later than the first hit another one belongs to the same stop, in real time and in a thread's CPU time.
 	coalescingWindow = time.Millisecond
 	// coalescingTimeout bounds the wait for threads to get that CPU time. It leaves the freeze most of epoch.ReportTimeout.
-	coalescingTimeout = 50 * time.Millisecond
+	coalescingTimeout = 100 * time.Millisecond
 )
 
 // threadProgress has two counters of one thread, which only rise.
@@ -23,12 +23,14 @@ type threadProgress struct {
 
 // AwaitConcurrentHits precedes a freeze. It lets each thread whose process has a breakpoint run for coalescingWindow, unless it waits or reaches one.
 // Otherwise a thread that is just before its breakpoint would cause another stop directly after the resume. It ends early once abandoned closes.
-func (f *Follower) AwaitConcurrentHits(abandoned <-chan struct{}) {
+// raisePriorities gets the threads that wait for a processor.
+func (f *Follower) AwaitConcurrentHits(abandoned <-chan struct{}, raisePriorities func(tids []int)) {
 	if f.config.Table.IsEmpty() {
 		return
 	}
 	initial := map[int]threadProgress{}
-	for startTime := time.Now(); !wakeup.IsClosed(abandoned); time.Sleep(coalescingWindow) {
+	// The polls become rarer, because they compete with those threads.
+	for startTime := time.Now(); !wakeup.IsClosed(abandoned); time.Sleep(coalescingWindow + time.Since(startTime)/4) {
 		passCounts, isAnyAwaited, isFirst := map[int]int{}, false, len(initial) == 0
 		<-f.config.Tracer.SubmitOperation(func() {
 			isAnyAwaited = f.unsettledHitCount.Load() > 0
@@ -50,6 +52,9 @@ func (f *Follower) AwaitConcurrentHits(abandoned <-chan struct{}) {
 			// In the state t, the thread has a stop that the tracer is about to see.
 			if first, isKnown := initial[tid]; isKnown && passCount == first.passCount && present.cpuTime-first.cpuTime < coalescingWindow {
 				isAnyAwaited = isAnyAwaited || letter == 't' || letter == 'R' && hasTime
+				if letter == 'R' && hasTime && !isFirst {
+					raisePriorities([]int{tid})
+				}
 			}
 		}
 		if !isAnyAwaited {

@@ -22,7 +22,7 @@ func (f *Follower) AttachThreads(step *Step) {
 }
 
 // AwaitConcurrentHits returns at once.
-func (f *Follower) AwaitConcurrentHits(<-chan struct{}) {}
+func (f *Follower) AwaitConcurrentHits(<-chan struct{}, func([]int)) {}
 
 // IsTracingLauncher is always false.
 func (f *Follower) IsTracingLauncher() bool { return false }

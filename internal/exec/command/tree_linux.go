@@ -299,7 +299,10 @@ func (t *supervisedTree) freezeProcesses(thawed, killed <-chan struct{}, confirm
 		}
 	}
 	if follower := t.breakpoints.follower; follower != nil {
-		follower.AwaitConcurrentHits(thawed)
+		// These threads run user code, so they get no more than the agent's priority.
+		boost := kernel.PriorityBoost{Nice: kernel.ReadNice(os.Getpid())}
+		defer boost.RestorePriorities(t.supervisor.process.Process.Pid, t.platform.isInPlace)
+		follower.AwaitConcurrentHits(thawed, boost.RaisePriorities)
 	}
 	t.tracer.HoldStops()
 	boost := kernel.PriorityBoost{Nice: kernel.BoostNice}
