@@ -65,7 +65,7 @@ func (r *stormRun) measureNativeStorm(ctx context.Context, stopped dapclient.Sto
 	hitTime := r.addStopSamples(stopped)
 	if r.epochCount++; stopped.HitCount != r.stormThreadCount {
 		r.splitCount++
-		fmt.Fprintf(os.Stderr, "epoch %d: %d of %d processes have hit\n", stopped.Epoch, stopped.HitCount, r.stormThreadCount)
+		fmt.Fprintf(os.Stderr, "epoch %d: %d of %d processes have hit; coalescing limit %q\n", stopped.Epoch, stopped.HitCount, r.stormThreadCount, stopped.Timing.CoalescingLimit)
 	}
 	if !stopped.Complete {
 		r.incompleteCount++

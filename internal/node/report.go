@@ -35,6 +35,9 @@ func (b *build) DescribeState(report *pb.Report) {
 		host.isReported = true
 		report.Shards = append(report.Shards, host.newReport())
 	}
+	if b.commands.GetBreakpoints().HasCoalescingTimedOut.Load() {
+		report.CoalescingLimit = max(report.CoalescingLimit, pb.CoalescingLimit_COALESCING_LIMIT_TIME)
+	}
 	b.schedulePositions()
 	for _, hit := range report.Hits {
 		if t := b.threads[ids.Thread(hit.Thread)]; t != nil {

@@ -128,6 +128,7 @@ func (b *build) ApplyPhase(phase gate.Phase) {
 	b.configureProgram()
 	if b.shards.followsPeerClocks = phase == gate.Open; phase == gate.Open {
 		b.dropInheritance()
+		b.commands.GetBreakpoints().HasCoalescingTimedOut.Store(false)
 		b.commandClock.StartAt(b.commandClock.ReadNs())
 	} else {
 		b.commandClock.StopClock()

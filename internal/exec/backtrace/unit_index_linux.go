@@ -42,6 +42,8 @@ type unitEntries struct {
 	classes map[string]*dwarf.Entry
 	// qualifiers has the namespaces and classes around functions, classes and globals, such as "std::chrono::".
 	qualifiers map[dwarf.Offset]string
+	// hasLocationLists is set if the compiler has tracked variables, whose locations are then valid in prologues too.
+	hasLocationLists bool
 }
 
 // unitIndex maps the source positions of one unit to addresses. It parses each table on first use.
@@ -93,6 +95,9 @@ func (u *unitIndex) readEntries() *unitEntries {
 		entry, _ := reader.Next()
 		if entry == nil {
 			return result
+		}
+		if field := entry.AttrField(dwarf.AttrLocation); field != nil && (field.Class == dwarf.ClassLocListPtr || field.Class == dwarf.ClassLocList) {
+			result.hasLocationLists = true
 		}
 		outer := levels[len(levels)-1]
 		inner := level{entry, outer.scope, outer.qualifier, outer.isLocal}
@@ -244,6 +249,7 @@ func (u *unitIndex) findScope(row dwarf.LineEntry) (found *scope) {
 }
 
 // findBodyStart returns the first address after the prologue of function, and its statement. Clang marks that, and for GCC it is the second one.
+// As in GDB, an optimized function of GCC has no prologue, since a path through it can avoid that statement.
 func (u *unitIndex) findBodyStart(function *scope) (uint64, dwarf.LineEntry) {
 	var rows []dwarf.LineEntry
 	for _, row := range u.getRows() {
@@ -258,6 +264,8 @@ func (u *unitIndex) findBodyStart(function *scope) (uint64, dwarf.LineEntry) {
 	row := rows[min(1, len(rows)-1)]
 	if index := slices.IndexFunc(rows, func(row dwarf.LineEntry) bool { return row.PrologueEnd }); index >= 0 {
 		row = rows[index]
+	} else if u.getEntries().hasLocationLists && row.Address != rows[0].Address {
+		row = rows[0]
 	}
 	if u.findScope(row).getFunction() != function {
 		return row.Address, rows[0]

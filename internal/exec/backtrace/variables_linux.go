@@ -10,9 +10,7 @@ import (
 	"slices"
 
 	"github.com/go-delve/delve/pkg/dwarf/frame"
-	"github.com/go-delve/delve/pkg/dwarf/godwarf"
 	"github.com/go-delve/delve/pkg/dwarf/leb128"
-	"github.com/go-delve/delve/pkg/dwarf/loclist"
 	"github.com/go-delve/delve/pkg/dwarf/op"
 
 	"allstop/internal/exec/condition"
@@ -73,33 +71,49 @@ func (v *variableScope) FindGlobal(name string) (*condition.Variable, error) {
 
 // newVariable returns a variable with the type of entry.
 func (v *variableScope) newVariable(name string, entry *dwarf.Entry, program []byte) *condition.Variable {
-	tree, function := v.unit.getTree(), v.innermost
+	location := condition.Location{Name: name, Program: condition.NewProgram(program), Frame: v.describeFrame()}
+	if len(location.Program.EntryRegisters) > 0 {
+		location.Calls = v.collectCalls()
+	}
+	return &condition.Variable{Type: condition.FindType(v.unit, v.unit.getTree().findOwner(entry, dwarf.AttrType)), Location: location}
+}
+
+func (v *variableScope) getOutermostFunction() *scope {
+	function := v.innermost
 	for function.parent != nil {
 		function = function.parent
 	}
-	frameBase, _ := function.entry.Val(dwarf.AttrFrameBase).([]byte)
-	return &condition.Variable{
-		Type: condition.FindType(v.unit, tree.findOwner(entry, dwarf.AttrType)),
-		// The result outlives the mapping of the module.
-		Location: condition.Location{Name: name, Program: bytes.Clone(program), FrameBase: bytes.Clone(frameBase), FrameAddress: v.findFrameAddress()},
-	}
+	return function
 }
 
-// findFrameAddress returns the DWARF expression of the canonical frame address, or nil.
-func (v *variableScope) findFrameAddress() []byte {
+// describeFrame copies all expressions, since its result outlives the mapping of the module.
+func (v *variableScope) describeFrame() condition.Frame {
+	function := v.getOutermostFunction()
+	frameBase, _ := function.entry.Val(dwarf.AttrFrameBase).([]byte)
+	result := condition.Frame{EntryAddress: function.entryAddress, FrameBase: bytes.Clone(frameBase)}
 	entry := v.module.findFrameEntry(v.address)
 	if entry == nil {
-		return nil
+		return result
 	}
 	rules, err := entry.EstablishFrame(v.address)
 	if err != nil {
-		return nil
+		return result
 	} else if rules.CFA.Rule != frame.RuleCFA {
-		return bytes.Clone(rules.CFA.Expression)
+		result.FrameAddress = bytes.Clone(rules.CFA.Expression)
+		return result
 	}
 	program := bytes.NewBuffer(binary.AppendUvarint([]byte{byte(op.DW_OP_bregx)}, rules.CFA.Reg))
 	leb128.EncodeSigned(program, rules.CFA.Offset)
-	return program.Bytes()
+	result.FrameAddress, result.SavedRegisters = program.Bytes(), map[uint64]int64{}
+	for number, rule := range rules.Regs {
+		if rule.Rule == frame.RuleOffset {
+			result.SavedRegisters[number] = rule.Offset
+		} else if rule.Rule != frame.RuleSameVal && rule.Rule != frame.RuleUndefined {
+			result.SavedRegisters = nil
+			break
+		}
+	}
+	return result
 }
 
 // findProgram returns the DWARF expression that locates the variable entry, or nil if it has no value at the address.
@@ -129,18 +143,18 @@ func (v *variableScope) findProgram(entry *dwarf.Entry) []byte {
 func (v *variableScope) searchLocationList(file *mappedFile, list any, addressBase uint64) []byte {
 	// The header of a unit has 12 bytes in DWARF 5, and 11 before. The version follows its length.
 	const offsetSize, versionDistance = 4, 8
-	var reader loclist.Reader = loclist.NewDwarf2Reader(file.readSection(".debug_loc"), wordSize)
 	offset, _ := list.(int64)
-	if v.unit.entry.Offset >= versionDistance && byteOrder.Uint16(file.readSection(".debug_info")[v.unit.entry.Offset-versionDistance:]) == 5 {
-		lists := file.readSection(".debug_loclists")
-		if index, isIndex := list.(uint64); isIndex {
-			tableOffset, _ := v.unit.entry.Val(dwarf.AttrLoclistsBase).(int64)
-			offset = tableOffset + int64(byteOrder.Uint32(lists[uint64(tableOffset)+index*offsetSize:]))
-		}
-		reader = loclist.NewDwarf5Reader(lists)
+	reader, isFunctionEntry := &locationList{}, v.address == v.getOutermostFunction().entryAddress
+	reader.baseAddress, _ = v.unit.entry.Val(dwarf.AttrLowpc).(uint64)
+	if v.unit.entry.Offset < versionDistance || byteOrder.Uint16(file.readSection(".debug_info")[v.unit.entry.Offset-versionDistance:]) != 5 {
+		reader.content = file.readSection(".debug_loc")[offset:]
+		return findLocation(reader.iterateOldEntries, v.address, isFunctionEntry)
 	}
-	baseAddress, _ := v.unit.entry.Val(dwarf.AttrLowpc).(uint64)
-	// A damaged list has no entry.
-	entry, _ := reader.Find(int(offset), 0, baseAddress, v.address, godwarf.ParseAddr(file.readSection(".debug_addr")).GetSubsection(addressBase))
-	return cmp.Or(entry, &loclist.Entry{}).Instr
+	lists := file.readSection(".debug_loclists")
+	if index, isIndex := list.(uint64); isIndex {
+		tableOffset, _ := v.unit.entry.Val(dwarf.AttrLoclistsBase).(int64)
+		offset = tableOffset + int64(byteOrder.Uint32(lists[uint64(tableOffset)+index*offsetSize:]))
+	}
+	reader.content, reader.addresses = lists[offset:], file.readSection(".debug_addr")[addressBase:]
+	return findLocation(reader.iterateEntries, v.address, isFunctionEntry)
 }

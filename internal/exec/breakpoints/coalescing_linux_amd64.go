@@ -52,7 +52,9 @@ func (f *Follower) AwaitConcurrentHits(abandoned <-chan struct{}, raisePrioritie
 			// In the state t, the thread has a stop that the tracer is about to see.
 			if first, isKnown := initial[tid]; isKnown && passCount == first.passCount && present.cpuTime-first.cpuTime < coalescingWindow {
 				isAnyAwaited = isAnyAwaited || letter == 't' || letter == 'R' && hasTime
-				if letter == 'R' && hasTime && !isFirst {
+				if letter == 'R' && !hasTime {
+					f.config.Table.HasCoalescingTimedOut.Store(true)
+				} else if letter == 'R' && !isFirst {
 					raisePriorities([]int{tid})
 				}
 			}

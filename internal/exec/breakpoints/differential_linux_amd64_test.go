@@ -25,7 +25,7 @@ for setting in ["debug-file-directory /nonexistent", "confirm off", "debuginfod 
     gdb.execute("set " + setting)
 gdb.execute("handle SIGUSR1 nostop noprint pass")
 for location in %s:
-    gdb.execute("break " + location)
+    gdb.execute("break " + location.replace(" if ", " -force-condition if "))
 for action in ["run"] + %s:
     gdb.execute(action, to_string=True)
     if not gdb.selected_inferior().pid:
@@ -34,13 +34,13 @@ for action in ["run"] + %s:
     line = frame.find_sal().line
     while frame.type() == gdb.INLINE_FRAME:
         frame, inlined_count = frame.older(), inlined_count + 1
-    print("STOP %%s: line %%d, inlined %%d, checksum %%d" %% (action, line, inlined_count, gdb.parse_and_eval("checksum")))
+    print("STOP %%s: line %%d, inlined %%d, address %%#x, checksum %%d" %% (action, line, inlined_count, frame.pc(), gdb.parse_and_eval("checksum")))
 `
 
 var stepKindsByAction = map[string]pb.StepKind{"next": stepOver, "step": stepIn, "finish": stepOut}
 
-func TestStopsAndStepsEqualThoseOfGDB(t *testing.T) {
-	t.Parallel()
+// forEachProgram calls compare with generated programs for each of compilers.
+func forEachProgram(t *testing.T, compilers []string, compare func(t *testing.T, program string, g *programGenerator)) {
 	if exec.Command("gdb", "-nx", "-batch", "-ex", "python pass").Run() != nil {
 		t.Skip("there is no GDB with Python")
 	}
@@ -49,20 +49,36 @@ func TestStopsAndStepsEqualThoseOfGDB(t *testing.T) {
 		seedCount = 12
 	}
 	for seed := range seedCount {
-		for _, compiler := range []string{"g++ -g", "clang++ -gdwarf-4"} {
+		for _, compiler := range compilers {
 			t.Run(fmt.Sprint(compiler, " seed ", seed), func(t *testing.T) {
 				t.Parallel()
-				compareWithGDB(t, compiler, generateProgram(seed))
+				g, path := generateProgram(seed), filepath.Join(t.TempDir(), "generated.cc")
+				require.NoError(t, os.WriteFile(path, []byte(strings.Join(g.lines, "\n")+"\n"), 0o644))
+				compare(t, compileProgram(t, compiler+" -no-pie "+path), g)
 			})
 		}
 	}
 }
 
-func compareWithGDB(t *testing.T, compiler string, g *programGenerator) {
-	directory := t.TempDir()
-	source := strings.Join(g.lines, "\n") + "\n"
-	require.NoError(t, os.WriteFile(directory+"/generated.cc", []byte(source), 0o644))
-	program := compileProgram(t, compiler+" -no-pie "+directory+"/generated.cc")
+// runGDB returns the rest of each line of the script's output that begins with "STOP".
+func runGDB(t *testing.T, program, script string) (stops []string) {
+	path := filepath.Join(t.TempDir(), "script.py")
+	require.NoError(t, os.WriteFile(path, []byte(script), 0o644))
+	output, err := exec.Command("gdb", "-nx", "-batch", "-x", path, program).CombinedOutput()
+	require.NoError(t, err, string(output))
+	require.NotContains(t, string(output), "Traceback")
+	for _, match := range regexp.MustCompile(`(?m)^STOP (.*)$`).FindAllStringSubmatch(string(output), -1) {
+		stops = append(stops, match[1])
+	}
+	return stops
+}
+
+func TestStopsAndStepsEqualThoseOfGDB(t *testing.T) {
+	t.Parallel()
+	forEachProgram(t, []string{"g++ -g", "clang++ -gdwarf-4", "g++ -g -Og"}, compareSteps)
+}
+
+func compareSteps(t *testing.T, program string, g *programGenerator) {
 	breakpoints, locations := []*pb.Breakpoint{{Function: "function3"}}, []string{"function3"}
 	for _, index := range g.random.Perm(len(g.statementLines))[:2] {
 		added := &pb.Breakpoint{File: "generated.cc", Line: uint32(g.statementLines[index]), Condition: fmt.Sprintf("(local ^ argument + checksum) %% %d == 0", 1+g.random.IntN(3))}
@@ -77,7 +93,7 @@ func compareWithGDB(t *testing.T, compiler string, g *programGenerator) {
 	f.setBreakpoints(breakpoints...)
 	s := f.startSteppedCommand(program)
 	describeStop := newStopDescriber(t, s, program)
-	stops := []string{"run: " + describeStop()}
+	stops, isHit := []string{"run: " + describeStop()}, []bool{true}
 	for index, action := range actions {
 		action = g.replaceIncomparableAction(action, s.hit.Native.Frames)
 		if actions[index] = action; action == "continue" {
@@ -89,23 +105,22 @@ func compareWithGDB(t *testing.T, compiler string, g *programGenerator) {
 			break
 		}
 		require.Empty(t, s.hit.Text)
-		stops = append(stops, action+": "+describeStop())
+		stops, isHit = append(stops, action+": "+describeStop()), append(isHit, len(s.hit.BreakpointIds) > 0)
 	}
 
 	formatList := func(texts []string) string { return `["` + strings.Join(texts, `", "`) + `"]` }
-	scriptPath := filepath.Join(directory, "script.py")
-	require.NoError(t, os.WriteFile(scriptPath, fmt.Appendf(nil, gdbScript, formatList(locations), formatList(actions)), 0o644))
-	output, err := exec.Command("gdb", "-nx", "-batch", "-x", scriptPath, program).CombinedOutput()
-	require.NoError(t, err, string(output))
-	var expected []string
-	for _, match := range regexp.MustCompile(`(?m)^STOP (.*)$`).FindAllStringSubmatch(string(output), -1) {
-		expected = append(expected, match[1])
+	expected := runGDB(t, program, fmt.Sprintf(gdbScript, formatList(locations), formatList(actions)))
+	// Of several statements at one address, a hit names that of its breakpoint, and GDB the last.
+	for index := 0; strings.Contains(t.Name(), "-Og") && index < min(len(stops), len(expected)); index++ {
+		if linePattern := regexp.MustCompile(`line \d+`); isHit[index] {
+			stops[index], expected[index] = linePattern.ReplaceAllString(stops[index], ""), linePattern.ReplaceAllString(expected[index], "")
+		}
 	}
 	for index := range min(len(stops), len(expected)) {
 		first := max(index-3, 0)
 		require.Equal(t, expected[first:index+1], stops[first:index+1], "stop %d with %q in\n%s", index, locations, numberLines(g.lines))
 	}
-	require.Len(t, stops, len(expected), string(output))
+	require.Len(t, stops, len(expected))
 	require.Greater(t, len(stops), 50)
 }
 
@@ -152,6 +167,10 @@ func newStopDescriber(t *testing.T, s *steppedCommand, program string) func() st
 		if len(frames) == 0 {
 			frames = []*pb.NativeFrame{{}}
 		}
-		return fmt.Sprintf("line %d, inlined %d, checksum %d", frames[0].Line, len(frames)-1, binary.LittleEndian.Uint32(checksum[:]))
+		// The last word is the program counter.
+		call, err := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", s.hit.Native.Tid))
+		require.NoError(t, err)
+		words := strings.Fields(string(call))
+		return fmt.Sprintf("line %d, inlined %d, address %s, checksum %d", frames[0].Line, len(frames)-1, words[len(words)-1], binary.LittleEndian.Uint32(checksum[:]))
 	}
 }

@@ -174,6 +174,9 @@ func (s *stepper) findEnd() ([]*pb.NativeFrame, error) {
 	case s.request.Kind == pb.StepKind_STEP_KIND_OUT && len(from.calls) == 0:
 		err := s.runToFrame(s.position.Caller)
 		return s.listFrames(s.getVisibleDepth(origin{})), err
+	case s.request.Kind == pb.StepKind_STEP_KIND_OUT:
+		// This is a step over the inlined call in its caller, which any line ends.
+		from.calls, from.line = from.calls[:len(from.calls)-1], &pb.NativeFrame{}
 	case s.request.Kind == pb.StepKind_STEP_KIND_IN && len(from.calls) < len(s.position.Calls):
 		// The thread is at the first instruction of an inlined call, which the debugger has not shown yet.
 		return s.listFrames(len(from.calls) + 1), nil
@@ -237,7 +240,7 @@ func (s *stepper) getVisibleDepth(from origin) int {
 
 func isSameLine(a, b *pb.NativeFrame) bool { return a.Line == b.Line && a.File == b.File }
 
-// leaveLine runs the thread to the start of another statement. A step out instead runs it out of the inlined call of from.
+// leaveLine runs the thread to the start of another statement.
 func (s *stepper) leaveLine(from origin) ([]*pb.NativeFrame, error) {
 	kind := s.request.Kind
 	for isInPrologue := false; ; {
@@ -258,10 +261,6 @@ func (s *stepper) leaveLine(from origin) ([]*pb.NativeFrame, error) {
 		case err == nil && isInPrologue && address < s.position.BodyAddress:
 		case err != nil, frames == nil, isInPrologue, from.line == nil, s.arrival.hasJumped:
 			return frames, err
-		case kind == pb.StepKind_STEP_KIND_OUT:
-			if !isInFrame {
-				return frames, nil
-			}
 		case isInFrame && depth > len(from.calls):
 			if kind == pb.StepKind_STEP_KIND_IN {
 				return frames, nil

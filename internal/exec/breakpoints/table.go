@@ -41,6 +41,8 @@ type Table struct {
 	current atomic.Pointer[version]
 	// reportVersion has no breakpoints. It is nil unless debuggers stop at failures.
 	reportVersion atomic.Pointer[version]
+	// HasCoalescingTimedOut is set when a freeze stops waiting for a thread that lacks CPU time. The table's owner resets it.
+	HasCoalescingTimedOut atomic.Bool
 	// mutex serializes ReplaceBreakpoints.
 	mutex sync.Mutex
 }

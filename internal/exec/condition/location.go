@@ -17,27 +17,18 @@ type Thread struct {
 
 // Location says where a variable is while a thread is at one address.
 type Location struct {
-	Name string
-	// Program is a DWARF expression. FrameBase and FrameAddress are those of the frame base and the canonical frame address, or empty.
-	Program, FrameBase, FrameAddress []byte
+	Name    string
+	Program Program
+	Frame   Frame
+	// Calls has the calls from which Program can get its entry values, by their return addresses in the module.
+	Calls map[uint64]*Call
 }
 
 // findObject returns the address of the variable, or its content if it is not in memory.
 func (l *Location) findObject(thread *Thread) (address uint64, content []byte, err error) {
-	registers := thread.Registers
-	var pieces []op.Piece
-	runProgram := func(program []byte) (result int64) {
-		if len(program) > 0 && err == nil {
-			result, pieces, err = op.ExecuteStackProgram(registers, program, wordSize, func(buffer []byte, address uint64) (int, error) {
-				return thread.Memory.ReadAt(buffer, int64(address))
-			})
-		}
-		return result
-	}
-	registers.CFA = runProgram(l.FrameAddress)
-	registers.FrameBase = runProgram(l.FrameBase)
-	switch result := runProgram(l.Program); {
-	case err != nil, len(l.Program) == 0:
+	registers := &thread.Registers
+	switch result, pieces, isAvailable := l.Frame.runProgram(l.Program, *thread, l.Calls, 0); {
+	case !isAvailable:
 	case len(pieces) == 0:
 		return uint64(result), nil, nil
 	case len(pieces) > 1:

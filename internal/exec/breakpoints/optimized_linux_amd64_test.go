@@ -1,0 +1,96 @@
+package breakpoints_test
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/command"
+)
+
+// valueScript prints the index of the location and the values of the variables at each hit, with "?" for one that is unavailable.
+// The variables are those of the generated function, also where GDB takes the address for that of an inlined call.
+const valueScript = `
+import gdb
+gdb.execute("set debug-file-directory /nonexistent")
+gdb.execute("handle SIGUSR1 nostop noprint pass")
+def read_variable(name):
+    frame = gdb.newest_frame()
+    while not frame.name().startswith("function"):
+        frame = frame.older()
+    try:
+        return str(int(frame.read_var(name)))
+    except (gdb.error, ValueError):
+        return "?"
+class Logpoint(gdb.Breakpoint):
+    def stop(self):
+        print("STOP", self.number - 1, *map(read_variable, ["argument", "local", "checksum"]))
+for location in ["%s"]:
+    Logpoint(location)
+gdb.execute("run")
+`
+
+func TestHitsAndValuesInOptimizedCodeEqualThoseOfGDB(t *testing.T) {
+	t.Parallel()
+	forEachProgram(t, []string{"g++ -g -Og", "g++ -g -O2", "g++ -gdwarf-4 -O1", "clang++ -gdwarf-4 -O2"}, compareValues)
+}
+
+func compareValues(t *testing.T, program string, g *programGenerator) {
+	const message = "{argument} {local} {checksum}"
+	breakpoints, locations := []*pb.Breakpoint{{Function: "function3", LogMessage: message}}, []string{"function3"}
+	for _, line := range g.statementLines {
+		// Both debuggers can also hit at repetitions of a loop, at different ones, and GDB at those of a string instruction.
+		if text := g.lines[line-1]; !strings.HasPrefix(text, "for ") && !strings.Contains(text, "values[300]") {
+			breakpoints, locations = append(breakpoints, &pb.Breakpoint{File: "generated.cc", Line: uint32(line), LogMessage: message}), append(locations, fmt.Sprint("generated.cc:", line))
+		}
+	}
+	expected := make([][]string, len(locations))
+	for _, stop := range runGDB(t, program, fmt.Sprintf(valueScript, strings.Join(locations, `", "`))) {
+		var index int
+		_, err := fmt.Sscan(stop, &index)
+		require.NoError(t, err)
+		expected[index] = append(expected[index], strings.SplitN(stop, " ", 2)[1])
+	}
+	for index, hits := range newFixture(t, command.FreezerSignal).collectHits([]string{program}, breakpoints...) {
+		var values []string
+		for _, text := range listMessages(hits, index) {
+			values = append(values, regexp.MustCompile(`<[^>]*>`).ReplaceAllString(text, "?"))
+		}
+		assert.Equal(t, expected[index], values, "%s in\n%s", locations[index], numberLines(g.lines))
+	}
+	require.Len(t, expected[0], 50)
+}
+
+// listMessages returns the message of logpoint breakpointID in each of hits.
+func listMessages(hits []*pb.Hit, breakpointID int) (texts []string) {
+	for _, hit := range hits {
+		for _, message := range hit.Native.Messages {
+			if int(message.BreakpointId) == breakpointID {
+				texts = append(texts, message.Text)
+			}
+		}
+	}
+	return texts
+}
+
+func TestOverwrittenParameterHasItsValueOrNone(t *testing.T) {
+	t.Parallel()
+	for _, compiler := range []string{"gcc -g -O2", "gcc -gdwarf-4 -O2"} {
+		t.Run(compiler, func(t *testing.T) {
+			t.Parallel()
+			leaf, ping := findMarker(t, "parameters.c", "leaf"), findMarker(t, "parameters.c", "ping")
+			leaf.LogMessage, ping.LogMessage = "{depth}", "{round}"
+			hits := newFixture(t, command.FreezerSignal).collectHits([]string{compileProgram(t, compiler+" parameters.c")},
+				leaf, ping, &pb.Breakpoint{Function: "increment", LogMessage: "{count}"})
+			assert.Equal(t, slices.Repeat([]string{"<error: round is optimized out here>"}, 2), listMessages(hits[1], 1))
+			assert.Equal(t, []string{"11", "12", "13", "7"}, listMessages(hits[0], 0))
+			assert.Equal(t, []string{"5"}, listMessages(hits[2], 2))
+		})
+	}
+}
