@@ -33,7 +33,7 @@ func TestMessagesOfLogpointsOnTheClientSurviveAFailover(t *testing.T) {
 		require.NoError(t, err)
 		if messages = append(messages, regexp.MustCompile(`pass \d+;`).FindAllString(string(event.Body), -1)...); len(messages) > 0 && coordinator != nil {
 			// The client reaches the new coordinator before the session can.
-			require.NoError(t, e.GetProcess().Signal(syscall.SIGSTOP))
+			harness.SignalProcess(t, e.GetProcess(), syscall.SIGSTOP)
 			coordinator.KillProcess()
 			pool.Client.PauseBuild(build)
 			pool.Client.RunAllstop("resume", build).RequireSuccess(t)

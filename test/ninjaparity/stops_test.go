@@ -85,7 +85,7 @@ func TestSuspendedClientMakesAStopPartial(t *testing.T) {
 		client := p.startUntilGate("--remote", "evaluate")
 		p.waitForTick()
 		build := p.findRunningBuild()
-		require.NoError(t, client.command.Process.Signal(syscall.SIGSTOP))
+		harness.SignalProcess(t, client.command.Process, syscall.SIGSTOP)
 		p.waitForTick()
 		harness.WaitUntil(t, "the remote thread is stopped without a refresh", func() bool {
 			p.cluster.RunAllstop("pause", build).RequireSuccess(t)

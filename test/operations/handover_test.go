@@ -74,7 +74,7 @@ func TestDrainSurvivesTheDeathOfABackup(t *testing.T) {
 
 func TestOwnerThatWasDeclaredDeadOutlivesItsBackup(t *testing.T) {
 	p, build, owner, backups := startCounter(t)
-	require.NoError(t, owner.command.Process.Signal(syscall.SIGSTOP))
+	harness.SignalProcess(t, owner.command.Process, syscall.SIGSTOP)
 	// The backup falls silent later, so the shard has been given away when it is declared dead.
 	p.controllers[0].waitForMetric(`allstop_nodes{health="unreachable"}`, 1)
 	backups[0].killProcess()

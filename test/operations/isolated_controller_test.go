@@ -3,6 +3,7 @@
 package operations_test
 
 import (
+	"bufio"
 	"net/http"
 	"os"
 	"regexp"
@@ -119,6 +120,17 @@ func TestOneRestartedNodeDoesNotConfirmRestoredControllers(t *testing.T) {
 	startDaemons(p.controllers[0], p.nodes[0])
 	p.controllers[0].waitForHealthReason("the controllers have lost state")
 	requireRefusal(t, p.runAs("operator", "logs", build), 3, "the controllers have lost state")
+
+	// wait outlasts an outage, so it gives the reason and no result.
+	command := harness.NewCommand(harness.NewContext(t), "wait", build, "--config", p.getPath("operator.credentials"))
+	output, err := command.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	for lines := bufio.NewScanner(output); !strings.Contains(lines.Text(), "the controllers have lost state"); {
+		require.True(t, lines.Scan(), "wait has ended without the reason")
+	}
+	harness.SignalProcess(t, command.Process, os.Interrupt)
+	require.EqualError(t, command.Wait(), "exit status 130")
 }
 
 func TestClientRefusesARevokedControllerAtItsOnlyAddress(t *testing.T) {

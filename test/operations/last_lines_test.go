@@ -42,7 +42,7 @@ def main():
 func TestEndingBuildGetsLinesFromBackups(t *testing.T) {
 	t.Parallel()
 	p, build := printWithoutController(t)
-	require.NoError(t, p.nodes[0].command.Process.Signal(syscall.SIGSTOP))
+	harness.SignalProcess(t, p.nodes[0].command.Process, syscall.SIGSTOP)
 	p.controllers[0].startProcess()
 	p.controllers[0].waitForMetric("allstop_coordinator_terms_total", 1)
 	p.runAs("operator", "kill", build)

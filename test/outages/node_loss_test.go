@@ -247,8 +247,9 @@ func TestEdgeWaitsWhileNoRegisteredNodeHasItsLabels(t *testing.T) {
 	client.waitForOutput(lossNotice)
 	w.writeFile("open", "")
 	// The client prints the reason once, which may be before lossNotice.
-	harness.WaitUntil(t, "the build waits for a node with the labels", func() bool {
-		return strings.Contains(pool.Client.RunAllstop("ps", "--json").Stdout, "waiting for a live node with the labels")
+	const reason = "waiting for a live node with the labels"
+	harness.WaitUntil(t, "the build waits for a node with the labels, and its client has said so", func() bool {
+		return strings.Contains(pool.Client.RunAllstop("ps", "--json").Stdout, reason) && strings.Contains(client.getOutput(), reason)
 	})
 	pool.AddNode(labelFlags...)
 	client.requireExit(0)
