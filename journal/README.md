@@ -157,6 +157,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [one-concept-once](one-concept-once.md) | Directory names that a reader guesses, one cache of digests, and why two manifests remain |
 | [design-review](design-review.md) | The review of structure and vocabulary |
 | [test-reliability](test-reliability.md) | Intermittent test failures and their causes |
+| [intermittent-tests](intermittent-tests.md) | Why full runs failed one test each, and how CI schedules tests |
 | [suite-time](suite-time.md) | The time of `go test ./...` on two cores |
 
 ## Superseded
