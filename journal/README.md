@@ -185,6 +185,7 @@ These describe designs that have been replaced. Their measurements explain why.
 | [call-matching](call-matching.md) | A repeated call is identified by its site and occurrence |
 | [command-volumes](command-volumes.md) | A node's shortage never changes a result |
 | [watched-commands](watched-commands.md) | Every command is watched for shortages |
+| [values-of-the-client](values-of-the-client.md) | A test sees the owners, link counts and inodes of its client |
 | [review-of-watched-commands](review-of-watched-commands.md) | Ordinary programs under the watch, and a review of what was called impossible |
 | [undecidable-cases](undecidable-cases.md) | What a pool or a stop cannot know |
 | [declared-pool-history](declared-pool-history.md) | A pool's history is declared |

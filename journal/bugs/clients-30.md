@@ -18,3 +18,5 @@ Sending every test that examines a directory, or writes a file that it has read,
 **End** Fixed for a test that fails on a node; the differences remain, so one can still pass because of them: see [tests on nodes](../tests-on-nodes.md).
 
 **Closed.** Fixed for mappings (`TestMappingOfAnInputShowsALaterWrite`). For link counts see [the review](../tests-on-nodes.md#review).
+
+**Ended.** The node answers with the client's values: see [a test sees the values of its client](../values-of-the-client.md).

@@ -22,3 +22,5 @@ Three alternatives were rejected without a trial. Intercepting `geteuid` would m
 **End** Fixed for the test's ids and the user's files; the files of other users still appear as the user's: see [tests on nodes](../tests-on-nodes.md).
 
 **Closed.** Fixed for the files of the project (`TestFileOfAnotherUserInTheProjectKeepsItsOwner`). For the remainder see [the review](../tests-on-nodes.md#review).
+
+**Ended.** The node answers with the client's values: see [a test sees the values of its client](../values-of-the-client.md).

@@ -1,6 +1,6 @@
 # clients-43: good tests failed only on a node
 
-Ids: clients-43. Tier 1. Status: partly fixed
+Ids: clients-43. Tier 1. Status: ended
 
 **Found by** an independent model that tested the clients.
 
@@ -19,3 +19,5 @@ Ids: clients-43. Tier 1. Status: partly fixed
 **Closed.** For core files, `d_ino` and the parent's pid see [the review](../tests-on-nodes.md#review).
 
 **Reopened,** with the remainders of clients-30 and clients-38: see [the review](../review-of-watched-commands.md).
+
+**Ended.** The node answers with the client's values: see [a test sees the values of its client](../values-of-the-client.md).

@@ -1,0 +1,52 @@
+# A test sees the values of its client
+
+**Problem.** A test that `ctest` fails passed on a node if it depended on a link count, an owner, an inode number or its parent's pid 1. No system call shows which field of a result a program uses, so such a test cannot be detected.
+
+**Rule.** The agent performs a test's `stat`, `lstat`, `fstat`, `newfstatat`, `statx`, `getdents64` and `getppid` itself. A file of the client has the client's device, inode number, link count, owner, group and special mode bits.
+A number that is arbitrary under `ctest` too keeps its relations. What the agent cannot answer moves the test. Other commands have the same filter as before.
+
+## Choices
+
+The alternatives were rejected by reasoning, without a trial.
+
+| Subject | Choice | Rejected |
+|---|---|---|
+| Transport | A private query at the first use. The first answer also has up to 64 system paths that other tests have needed. | Fields of a fact: every compilation would carry them, and they change without a change of content. |
+| Lookup | One component at a time, with the owner's permissions | `openat2` has the agent's capabilities and `/proc/self`. A second stop after the kernel's own call would compete with breakpoints and other tracers. |
+| Inodes of existing files | The client's, also after a write, a rename or a removal | The overlay's with correct relations: a test can compare them with a number that was recorded on the client. |
+| Inodes of new files | Counted from `0x70000000`, around those of the client | The node's are small, and collide with the client's. A high bit breaks 32-bit programs. |
+| `getdents64` | The agent reads a duplicate of the descriptor, and delivers the result at a ptrace stop. | A listener's response: from reading the kernel, a simultaneous signal discards it and restarts the call, which would lose entries. |
+| The parent | `getppid` of the first process returns an unused pid. | A real process in between, which every signal, exit status and listing would have to account for |
+
+A test moves if it uses a 32-bit `stat` other than `statx` or the old `getdents`, lists a directory under its own tracer, examines a path beyond `PATH_MAX`, links an existing file,
+examines a new file that inherits another group, or has its parent both from `getppid` and from `/proc`. It no longer moves for another user's file in the project. The arm64 code is compiled, and has not been run.
+
+## Cost
+
+Three nodes with two slots each, on 8 cores of a machine whose load was 70 to 260, as root. The versions alternated, three runs each. All tests passed.
+
+| | Before | After |
+|---|---|---|
+| `stat` of a path with three components, the fastest of 100 batches | 10–11 µs | 32–38 µs |
+| `fstat` | 8–9 µs | 22–27 µs |
+| `lseek` and `getdents64` | 11–13 µs | 107–164 µs |
+| libarchive, on nodes of 730 | 703 | 702–703 |
+| Its median test | 162, 168, 200 ms | 134, 161, 181 ms |
+| Its suite | 35, 43, 40 s | 54, 43, 48 s |
+| json-c, on nodes of 23 | 23, and 2 in a second run | 23, also in a second run |
+| Its median test | 764, 982, 2114 ms | 1032, 1065, 1349 ms |
+
+The noise exceeds the difference for an ordinary test. libarchive's suite is as long as its fuzz tests, which move to the client after 100,000 calls. That now takes longer, and in two of four runs one of them missed the 20 s and stayed on its node.
+json-c removes an earlier output and copies a file of the same name there, which had counted as a write to an open input.
+
+## Rows
+
+| Value | End | Test |
+|---|---|---|
+| Link counts (clients-30), owners (clients-38), inodes of existing files, `d_ino`, `getppid` (clients-43) | Fixed | `TestValueOfANodeMakesNoFailingTestPass`, and `TestTestSeesTheFileStatusesOfItsClient` on three kinds of node |
+| The number of a pid, and the parent 1 that `/proc` shows | Equal to the oracle: `ctest` gives either verdict, depending on its PID namespace. | `TestCTestGivesEitherVerdictForTheNumberOfAProcess` |
+| The inode number of a new file | Equal to the oracle | `TestCTestGivesEitherVerdictForTheInodeNumberOfANewFile` |
+| The inode number of an output, from one test to the next | Impossible, not reviewed yet | |
+
+**Two runs that look alike.** A program writes a file, calls `fstat` on it, and saves a hash. In one run the hash covers `st_ino`, and a later test passes only if that number has changed. In the other it covers `st_size`.
+Their calls are equal, but only the first needs the client, because no call chooses the inode of the file that the client installs. The C library calls `fstat` on every stream, so the safe side would move every test that writes a file.
