@@ -18,7 +18,7 @@ func TestInvalidFlagsAreRefusedBeforeAnyBuild(t *testing.T) {
 		"pool --load 0":                 "--load is 0, expected at least 0.001",
 		"pool --traffic none":           `--traffic is "none", expected mixed or one of [bursts compile hung labels messages native requests stall]`,
 		"pool --timeout 1s":             "--timeout is 1s, expected more than the --duration of 1m0s",
-		"pool --node-cpu-percent 15":    "--node-cpu-percent applies to a local cluster, expected no --config",
+		"pool --node-cpu-percent 15":    "--node-cpu-percent and --round-trip apply to a local cluster, expected no --config",
 		"storms --storm-threads 0":      "--storm-threads is 0, expected at least 1",
 		"storms --steps -1":             "--steps is -1, expected at least 0",
 		"storms 5 --nodes 3":            `argument "5" is not a flag, expected only flags after the scenario`,

@@ -46,6 +46,14 @@ func TestRequestsWaitForThreadsOfSummary(t *testing.T) {
 	require.True(t, stack.RequestSeq == 2 && stack.Success, "response: %+v", stack)
 }
 
+func TestAnnouncedThreadHasAStackInAStopWithoutThreads(t *testing.T) {
+	a, connection := newSummarizedAdapter(t, "stackTrace")
+	go a.handleEvent(debugger.Event{Kind: debugger.EventListed, Stop: debugger.NewStop(nil, &pb.Program{}, &pb.Snapshot{Epoch: 1, Revision: 1, Complete: true})})
+	stack := connection.readResponse()
+	require.True(t, stack.Success, stack.Message)
+	require.Contains(t, string(stack.Body), `"presentationHint":"label"`)
+}
+
 func TestDeferredContinueDoesNotEndLaterEpoch(t *testing.T) {
 	a, connection := newSummarizedAdapter(t, "continue")
 	go a.handleEvent(debugger.Event{Kind: debugger.EventRunning})

@@ -171,7 +171,8 @@ func (a *adapter) sendStackTrace(request *request, arguments stackTraceArguments
 			nativeFrames = nil
 		}
 		frames = a.describeFrames(thread, nativeFrames)
-	} else if arguments.ThreadID == a.focusThread && a.focusThread != 0 && a.editor.isInteractive {
+	} else if arguments.ThreadID == a.focusThread && a.focusThread != 0 && (a.stop != nil || a.editor.isInteractive) {
+		// A stopped event must name a thread, although a pause can follow the end of the last.
 		// Helix panics if this request fails, as it would after another session's resume.
 		frames = []godap.StackFrame{{Name: err.Error(), PresentationHint: "label"}}
 	} else {
