@@ -766,9 +766,11 @@ type NodeStatus struct {
 	Impairment *Impairment `protobuf:"bytes,5,opt,name=impairment" json:"impairment,omitempty"`
 	// The node was registered before the controller started, and has not connected since. Its health is then only
 	// assumed, and its incarnation may have ended. Like load, it is not in pool views.
-	IsAbsent      bool `protobuf:"varint,20,opt,name=is_absent,json=isAbsent" json:"is_absent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsAbsent bool `protobuf:"varint,20,opt,name=is_absent,json=isAbsent" json:"is_absent,omitempty"`
+	// For how long this controller has considered the node dead. Like load, it is not in pool views.
+	DeadDurationNs int64 `protobuf:"varint,21,opt,name=dead_duration_ns,json=deadDurationNs" json:"dead_duration_ns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -841,6 +843,13 @@ func (x *NodeStatus) GetIsAbsent() bool {
 		return x.IsAbsent
 	}
 	return false
+}
+
+func (x *NodeStatus) GetDeadDurationNs() int64 {
+	if x != nil {
+		return x.DeadDurationNs
+	}
+	return 0
 }
 
 // Shard is the unit of placement and recovery: threads of one build that have the same label
@@ -2002,7 +2011,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\n" +
 	"Impairment\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.allstop.v1.ImpairmentKindR\x04kind\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x8d\x02\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xb7\x02\n" +
 	"\n" +
 	"NodeStatus\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.allstop.v1.NodeRecordR\x06record\x12.\n" +
@@ -2012,7 +2021,8 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\n" +
 	"impairment\x18\x05 \x01(\v2\x16.allstop.v1.ImpairmentR\n" +
 	"impairment\x12\x1b\n" +
-	"\tis_absent\x18\x14 \x01(\bR\bisAbsent\"\x91\x03\n" +
+	"\tis_absent\x18\x14 \x01(\bR\bisAbsent\x12(\n" +
+	"\x10dead_duration_ns\x18\x15 \x01(\x03R\x0edeadDurationNs\"\x91\x03\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12;\n" +
 	"\bselector\x18\x02 \x03(\v2\x1f.allstop.v1.Shard.SelectorEntryR\bselector\x126\n" +

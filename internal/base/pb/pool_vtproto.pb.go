@@ -498,6 +498,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeadDurationNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadDurationNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.IsAbsent {
 		i--
 		if m.IsAbsent {
@@ -1301,6 +1308,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.IsAbsent {
 		n += 3
+	}
+	if m.DeadDurationNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeadDurationNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2930,6 +2940,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAbsent = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadDurationNs", wireType)
+			}
+			m.DeadDurationNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadDurationNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -173,6 +173,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Instability = m.Instability
 	r.Impairment = m.Impairment.CloneVT()
 	r.IsAbsent = m.IsAbsent
+	r.DeadDurationNs = m.DeadDurationNs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -456,6 +457,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.IsAbsent != that.IsAbsent {
+		return false
+	}
+	if this.DeadDurationNs != that.DeadDurationNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

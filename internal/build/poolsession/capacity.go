@@ -35,6 +35,9 @@ var errNoLiveNode = status.Error(codes.Unavailable, "no node is alive")
 type Capacity struct {
 	labels       map[string]string
 	maxNodeCount int
+	// liveIncarnations is from the last measurement, and hasLostNode is set once one of them has gone. Measurements are never concurrent.
+	liveIncarnations map[uint64]bool
+	hasLostNode      bool
 
 	mutex         sync.Mutex
 	size          PoolSize
@@ -50,6 +53,7 @@ func (c *Capacity) measurePool(ctx context.Context, pool *client.Client) error {
 	if err != nil {
 		return err
 	}
+	c.recordLiveNodes(nodes)
 	if len(c.labels) > 0 && !slices.ContainsFunc(nodes, func(node *pb.NodeStatus) bool { return shard.MatchNode(node.Record, c.labels) }) {
 		return &client.ProgramError{Err: fmt.Errorf("no node has the labels %s; `allstop nodes` lists those that exist", shard.FormatLabels(c.labels))}
 	}
@@ -69,11 +73,30 @@ func (c *Capacity) measurePool(ctx context.Context, pool *client.Client) error {
 	return nil
 }
 
+func (c *Capacity) recordLiveNodes(nodes []*pb.NodeStatus) {
+	live := map[uint64]bool{}
+	for _, node := range nodes {
+		if node.Health != pb.NodeHealth_NODE_HEALTH_DEAD {
+			live[node.Record.Peer.Incarnation] = true
+		}
+	}
+	for incarnation := range c.liveIncarnations {
+		c.hasLostNode = c.hasLostNode || !live[incarnation]
+	}
+	c.liveIncarnations = live
+}
+
 // monitorPool returns when ctx ends. It calls handleLoss after each measurement once no node has been alive for emptyPoolTimeout.
-func (c *Capacity) monitorPool(ctx context.Context, pool *client.Client, handleLoss func(cause error)) {
+// After the loss of any node it calls restoreFiles, until that returns true.
+func (c *Capacity) monitorPool(ctx context.Context, pool *client.Client, handleLoss func(cause error), restoreFiles func(context.Context) bool) {
 	for emptyDuration := time.Duration(0); wakeup.SleepFor(ctx, poolRefreshInterval); {
 		// After an error, the last size remains.
 		err := c.measurePool(ctx, pool)
+		if err == nil && c.hasLostNode {
+			attemptCtx, cancel := context.WithTimeout(ctx, emptyPoolTimeout)
+			c.hasLostNode = !restoreFiles(attemptCtx)
+			cancel()
+		}
 		if _, lacksLabels := errors.AsType[*client.ProgramError](err); !lacksLabels && !errors.Is(err, errNoLiveNode) {
 			emptyDuration = 0
 		} else if emptyDuration += poolRefreshInterval; emptyDuration > emptyPoolTimeout {

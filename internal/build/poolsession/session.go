@@ -284,7 +284,12 @@ func (s *Session) submitBuild(ctx context.Context, description BuildDescription,
 	}
 	s.Background, s.cancelBackground = context.WithCancel(s.extendOutageTimeout(context.WithoutCancel(ctx)))
 	s.downloader = s.downloadPool.NewDownloader(s.Background, s.id)
-	s.Goroutines.Go(func() { s.Capacity.monitorPool(s.Background, s.pool, s.agent.LeaveBuild) })
+	// A stopped build restarts no lost thread before its resume, but a further debugger needs its files.
+	restoreFiles := func(ctx context.Context) bool {
+		current, err := s.pool.GetBuild(ctx, s.id)
+		return err == nil && current.State == pb.BuildState_BUILD_STATE_STOPPED && s.pool.RepeatUpload(ctx, submission) == nil
+	}
+	s.Goroutines.Go(func() { s.Capacity.monitorPool(s.Background, s.pool, s.agent.LeaveBuild, restoreFiles) })
 	s.Goroutines.Go(func() { s.Clock.monitorGate(s.Background, s.agent) })
 	return nil
 }

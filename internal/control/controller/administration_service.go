@@ -125,6 +125,9 @@ func (s *administrationService) AddController(ctx context.Context, request *pb.A
 				request.Name, member.Address, request.Address, status.Convert(err).Message())
 		}
 	}
+	if err := c.checkZoneOfAddition(ctx, consensus.Member{Name: request.Name, Address: request.Address}); err != nil {
+		return nil, err
+	}
 	err = c.changeMember(ctx, request.Name, newAuditRecord(user, "add controller", 0, request.Name+" "+request.Address), func() (bool, error) {
 		ctx, cancel := context.WithTimeout(ctx, memberChangeTimeout)
 		defer cancel()
@@ -143,6 +146,9 @@ func (s *administrationService) RemoveController(ctx context.Context, request *p
 	c := s.controller
 	user, err := c.synchronizeFor(ctx, identity.RoleAdministrator)
 	if err != nil {
+		return nil, err
+	}
+	if err := c.checkZoneOfRemoval(request.Name); err != nil {
 		return nil, err
 	}
 	err = c.changeMember(ctx, request.Name, newAuditRecord(user, "remove controller", 0, request.Name), func() (bool, error) {

@@ -66,6 +66,7 @@ type testPool struct {
 	owner, administrator *transport.Dialer
 	// nodeAddresses has the address of each node that serves calls.
 	nodeAddresses map[ids.Node]string
+	nodeZones     map[ids.Node]string
 }
 
 type testController struct {
@@ -202,9 +203,13 @@ func (p *testPool) newNode(name ids.Node) *testNode {
 	dialer := transport.NewDialer(credentials)
 	node := &testNode{credentials: credentials, dialer: dialer}
 	p.t.Cleanup(dialer.Close)
+	var labels map[string]string
+	if zone := p.nodeZones[name]; zone != "" {
+		labels = map[string]string{membership.ZoneLabel: zone}
+	}
 	node.Agent = membership.NewAgent(membership.AgentConfig{
 		ConnectRouter:    func(context.Context, transport.Target) error { return nil },
-		Self:             &pb.NodeRecord{Peer: &pb.Peer{Name: name, Address: cmp.Or(p.nodeAddresses[name], "127.0.0.1:1"), Incarnation: rand.Uint64()}, Slots: 1},
+		Self:             &pb.NodeRecord{Peer: &pb.Peer{Name: name, Address: cmp.Or(p.nodeAddresses[name], "127.0.0.1:1"), Incarnation: rand.Uint64()}, Slots: 1, Labels: labels},
 		Controllers:      []string{p.controllers[0].proxy.GetAddress()},
 		Dialer:           dialer,
 		Credentials:      credentials,

@@ -2,11 +2,17 @@ package controller
 
 import (
 	"context"
+	"maps"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"allstop/internal/base/pb"
 	"allstop/internal/base/wakeup"
+	"allstop/internal/control/consensus"
 	"allstop/internal/net/identity"
+	"allstop/internal/net/membership"
 	"allstop/internal/net/transport"
 )
 
@@ -30,6 +36,62 @@ func (c *controller) getZone(name string) string {
 	}
 	zone, _ := c.peerZones.LoadOrStore(name, "")
 	return zone.(string)
+}
+
+// listVoterZones returns the zone of each voter, by name.
+func (c *controller) listVoterZones() map[string]string {
+	zones := map[string]string{}
+	for _, member := range c.listControllers().Controllers {
+		if !member.Learner {
+			zones[member.Name] = member.Zone
+		}
+	}
+	return zones
+}
+
+// checkZoneOfAddition asks added for its zone, if the pool has enough zones for its controllers.
+func (c *controller) checkZoneOfAddition(ctx context.Context, added consensus.Member) error {
+	before := c.listVoterZones()
+	if _, isVoter := before[added.Name]; isVoter || !membership.HasZonesForControllers(c.ListNodes()) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, memberChangeTimeout)
+	defer cancel()
+	client, err := c.getPeerClient(added)
+	if err != nil {
+		return err
+	}
+	response, err := client.GetZone(ctx, &pb.Empty{})
+	for err != nil && wakeup.SleepFor(ctx, zoneInterval) {
+		response, err = client.GetZone(ctx, &pb.Empty{})
+	}
+	if err != nil {
+		return status.Errorf(codes.DeadlineExceeded, "controller %s at %s has not reported its zone within %v, and does not vote: %s",
+			added.Name, added.Address, memberChangeTimeout, status.Convert(err).Message())
+	}
+	c.peerZones.Store(added.Name, response.Zone)
+	after := maps.Clone(before)
+	after[added.Name] = response.Zone
+	return checkVoterZones(before, after)
+}
+
+// checkZoneOfRemoval accepts the removal of a controller that has failed, which only makes a quorum easier to reach.
+func (c *controller) checkZoneOfRemoval(name string) error {
+	raftStatus, _ := c.raft.GetStatus()
+	if member, _ := raftStatus.FindMember(name); member.Failed || !membership.HasZonesForControllers(c.ListNodes()) {
+		return nil
+	}
+	before := c.listVoterZones()
+	after := maps.Clone(before)
+	delete(after, name)
+	return checkVoterZones(before, after)
+}
+
+func checkVoterZones(before, after map[string]string) error {
+	if err := membership.CheckControllerZones(before, after); err != nil {
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
+	return nil
 }
 
 func (s *controllerService) GetZone(ctx context.Context, _ *pb.Empty) (*pb.ControllerZone, error) {

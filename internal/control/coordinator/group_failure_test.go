@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -117,4 +118,20 @@ func TestBuildFailsInTimeIfBackupsDieDuringARecovery(t *testing.T) {
 		return []*pb.ThreadInfo{{Id: 1, Name: "main"}, {Id: 7, Name: "link"}}
 	}
 	require.Equal(t, fmt.Sprintf("\nlost with %s: 2 live threads: 1 (main), 7 (link)", active.Owner.Name), describeLoss(plan.unreadableShards, listThreads))
+}
+
+func TestNewCoordinatorContinuesTheWaitForALostLog(t *testing.T) {
+	pool := newTestPool(8, 8)
+	pool.placeThreads(nil, 1)
+	active := pool.shards[0].Active
+	for index, peer := range append([]*pb.Peer{active.Owner}, active.Backups...) {
+		node := pool.findNode(peer)
+		node.Health, node.DeadDurationNs = healthDead, int64(time.Duration(20+index)*time.Second)
+	}
+	pool.planner = newPlanner(8)
+	require.Empty(t, pool.repairShards(false).fatalError)
+	pool.now = pool.now.Add(unrecoverableTimeout - 21*time.Second)
+	require.Empty(t, pool.repairShards(false).fatalError)
+	pool.now = pool.now.Add(time.Second)
+	require.Contains(t, pool.repairShards(false).fatalError, "cannot be proved complete")
 }

@@ -63,12 +63,27 @@ func (p *plan) handleUnreadableLog(record *pb.Shard, readyGeneration uint32, now
 func (p *plan) waitForReturn(record *pb.Shard, nodeNames string, canReturn bool, reason string, now time.Time) {
 	id := ids.Shard(record.Id)
 	if p.unrecoverableTimes[id].IsZero() {
-		p.unrecoverableTimes[id] = now
+		p.unrecoverableTimes[id] = now.Add(-p.nodes.getTimeSinceLastDeath(record))
 	}
 	p.waitingReason, p.unreadableShards = "waiting for "+nodeNames+" to return", append(p.unreadableShards, record)
 	if !canReturn || now.Sub(p.unrecoverableTimes[id]) >= unrecoverableTimeout {
 		p.fatalError = reason
 	}
+}
+
+// getTimeSinceLastDeath covers the owners and active backups of record that may still return. Every controller
+// observes them, so a new coordinator continues the wait of its predecessor.
+func (n nodeIndex) getTimeSinceLastDeath(record *pb.Shard) time.Duration {
+	var durations []time.Duration
+	for _, peer := range append([]*pb.Peer{record.Current.Owner, record.Active.Owner}, record.Active.Backups...) {
+		if node := n.findStatus(peer); node.GetHealth() == pb.NodeHealth_NODE_HEALTH_DEAD {
+			durations = append(durations, time.Duration(node.DeadDurationNs))
+		}
+	}
+	if len(durations) == 0 {
+		return 0
+	}
+	return slices.Min(durations)
 }
 
 // describeLoss returns a line with the threads and nodes of shards, or "" if no thread of theirs is known.

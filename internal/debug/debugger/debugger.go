@@ -11,6 +11,7 @@ package debugger
 import (
 	"context"
 	"errors"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -19,6 +20,7 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pages"
 	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
 )
 
 // Caller reaches the coordinator of a build. *client.Client implements it.
@@ -123,12 +125,25 @@ func fetchSnapshot(ctx context.Context, caller Caller, build ids.Build) (*pb.Sna
 	return callSnapshotMethod(ctx, caller, build, pb.DebugServiceClient.GetSnapshot, &pb.BuildRequest{Build: build})
 }
 
+// The client of a Ninja or test build uploads the files for debuggers again once it sees that nodes are lost.
+const (
+	uploadTimeout      = 30 * time.Second
+	uploadPollInterval = time.Second
+)
+
 func fetchProgram(ctx context.Context, caller Caller, build ids.Build) (*pb.Program, error) {
-	program, err := callMethod(ctx, caller, build, pb.DebugServiceClient.GetProgram, &pb.BuildRequest{Build: build})
-	if err != nil {
-		return nil, err
+	for startTime := time.Now(); ; {
+		program, err := callMethod(ctx, caller, build, pb.DebugServiceClient.GetProgram, &pb.BuildRequest{Build: build})
+		if err != nil {
+			return nil, err
+		}
+		if err = loadTargets(ctx, caller, build, program); status.Code(err) != codes.NotFound {
+			return program, err
+		}
+		if time.Since(startTime) > uploadTimeout || !wakeup.SleepFor(ctx, uploadPollInterval) {
+			return nil, status.Errorf(codes.Unavailable, "the client of the build has not uploaded its lost files again within %v: %v", uploadTimeout, err)
+		}
 	}
-	return program, loadTargets(ctx, caller, build, program)
 }
 
 func fetchStop[Request any](ctx context.Context, caller Caller, build ids.Build, method snapshotMethod[Request], request Request) (*Stop, error) {

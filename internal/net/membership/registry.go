@@ -217,6 +217,7 @@ func (r *Registry) ListNodes() []*pb.NodeStatus {
 	for _, status := range statuses {
 		entry := r.nodes[getNodeName(status)]
 		status.Instability, status.IsAbsent = uint32(entry.instability.Milliseconds()), entry.isAbsent
+		status.DeadDurationNs = max(entry.silence.silence.Load()-int64(DeadTimeout), 0)
 		if entry.session != nil {
 			status.Load = entry.session.load.Load()
 		}
