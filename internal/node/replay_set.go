@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"allstop/internal/base/pb"
 	"allstop/internal/language/interpreter/guard"
 	"allstop/internal/node/scheduler"
@@ -17,6 +19,8 @@ const (
 	discardDivisor = 2
 	// minExclusiveSize is the size of a value from which a replay creates or loads it only with the turn.
 	minExclusiveSize = 2 << 20
+	// replayProgressInterval separates the frames that keep a request from timing out during a replay.
+	replayProgressInterval = time.Second
 )
 
 // catchUpState is the part of a thread that replaySet manages. It outlasts a discarded replay.
@@ -40,6 +44,8 @@ type replaySet struct {
 	// isOverBudget is the last measurement.
 	isOverBudget bool
 	awaitedCount int
+	// progressTime is when reportReplayProgress last sent a frame.
+	progressTime time.Time
 }
 
 func (s *replaySet) addInterpreter(t *thread) {
@@ -116,7 +122,16 @@ func (t *thread) isReplayDemanded() bool {
 // waitForReplayMemory precedes each time slice of a replay, and its creation or loading of size bytes.
 func (t *thread) waitForReplayMemory(size int) error {
 	replays := &t.build.replays
+	t.reportReplayProgress()
 	return t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{isMet: func() bool { return replays.admitReplay(t, size) }, waiters: &replays.waiters})
+}
+
+// reportReplayProgress is called by the goroutine of the replay, so one that hangs lets its requests time out.
+func (t *thread) reportReplayProgress() {
+	if replays := &t.build.replays; len(t.catchUp.requests) > 0 && time.Since(replays.progressTime) >= replayProgressInterval {
+		replays.progressTime = time.Now()
+		t.build.link.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Response{Response: &pb.NodeResponse{IsReplaying: true}}})
+	}
 }
 
 // deferRequest calls retry, with the build's lock held, once the replay of t has ended or been interrupted.

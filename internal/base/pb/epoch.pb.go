@@ -2286,7 +2286,9 @@ type NodeResponse struct {
 	Messages []*PendingMessage `protobuf:"bytes,4,rep,name=messages" json:"messages,omitempty"`
 	More     bool              `protobuf:"varint,5,opt,name=more" json:"more,omitempty"`
 	// With error: the request has had no effect, and the thread's owner will soon be able to serve it.
-	IsRetryable   bool        `protobuf:"varint,6,opt,name=is_retryable,json=isRetryable" json:"is_retryable,omitempty"`
+	IsRetryable bool `protobuf:"varint,6,opt,name=is_retryable,json=isRetryable" json:"is_retryable,omitempty"`
+	// Instead of an answer: a replay for which requests wait has advanced.
+	IsReplaying   bool        `protobuf:"varint,7,opt,name=is_replaying,json=isReplaying" json:"is_replaying,omitempty"`
 	Dump          *StoredPart `protobuf:"bytes,20,opt,name=dump" json:"dump,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2360,6 +2362,13 @@ func (x *NodeResponse) GetMore() bool {
 func (x *NodeResponse) GetIsRetryable() bool {
 	if x != nil {
 		return x.IsRetryable
+	}
+	return false
+}
+
+func (x *NodeResponse) GetIsReplaying() bool {
+	if x != nil {
+		return x.IsReplaying
 	}
 	return false
 }
@@ -2696,14 +2705,15 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x120\n" +
 	"\x05after\x18\x02 \x01(\v2\x1a.allstop.v1.PendingMessageR\x05after\x12(\n" +
 	"\x10page_memory_size\x18\x03 \x01(\rR\x0epageMemorySize\x12,\n" +
-	"\x12omits_large_values\x18\x04 \x01(\bR\x10omitsLargeValues\"\xfe\x01\n" +
+	"\x12omits_large_values\x18\x04 \x01(\bR\x10omitsLargeValues\"\xa1\x02\n" +
 	"\fNodeResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12-\n" +
 	"\x05query\x18\x03 \x01(\v2\x17.allstop.v1.QueryResultR\x05query\x126\n" +
 	"\bmessages\x18\x04 \x03(\v2\x1a.allstop.v1.PendingMessageR\bmessages\x12\x12\n" +
 	"\x04more\x18\x05 \x01(\bR\x04more\x12!\n" +
-	"\fis_retryable\x18\x06 \x01(\bR\visRetryable\x12*\n" +
+	"\fis_retryable\x18\x06 \x01(\bR\visRetryable\x12!\n" +
+	"\fis_replaying\x18\a \x01(\bR\visReplaying\x12*\n" +
 	"\x04dump\x18\x14 \x01(\v2\x16.allstop.v1.StoredPartR\x04dump\"\xb5\x01\n" +
 	"\x0fHitCountRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +

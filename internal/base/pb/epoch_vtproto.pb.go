@@ -1817,6 +1817,16 @@ func (m *NodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.IsReplaying {
+		i--
+		if m.IsReplaying {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsRetryable {
 		i--
 		if m.IsRetryable {
@@ -2731,6 +2741,9 @@ func (m *NodeResponse) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsRetryable {
+		n += 2
+	}
+	if m.IsReplaying {
 		n += 2
 	}
 	if m.Dump != nil {
@@ -7585,6 +7598,26 @@ func (m *NodeResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRetryable = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReplaying", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReplaying = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Dump", wireType)

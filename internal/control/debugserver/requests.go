@@ -32,7 +32,9 @@ type nodeRequest struct {
 	key   requestKey
 	shown *pb.Snapshot
 
-	response *pb.NodeResponse
+	// progressCount rises whenever the node reports the progress of a replay, for which the request may be waiting.
+	progressCount int
+	response      *pb.NodeResponse
 	// memorySize is that of response.
 	memorySize int
 }
@@ -134,7 +136,13 @@ func (s *Server) HandleSessionStart(node ids.Node, now time.Time) {
 }
 
 func (t *requestTable) handleResponse(node ids.Node, response *pb.NodeResponse) {
-	if request := t.pending[response.Id]; request != nil && request.node == node {
+	if response.IsReplaying {
+		for _, request := range t.pending {
+			if request.node == node {
+				request.progressCount++
+			}
+		}
+	} else if request := t.pending[response.Id]; request != nil && request.node == node {
 		request.response, request.memorySize = response, estimateResponseMemory(response)
 		t.removePending(request)
 		t.cacheAnswer(request)
@@ -165,13 +173,20 @@ func estimateResponseMemory(response *pb.NodeResponse) int {
 }
 
 // waitForAnswer fails with errRevisionEnded if the node falls silent, since a new revision then replaces that of the inspection.
+// Its timeout counts from the last progress of a replay, which takes as long as the thread has computed.
 func (s *Server) waitForAnswer(ctx context.Context, inspection *nodeRequest) (response *pb.NodeResponse, err error) {
+	reason := "node " + string(inspection.node) + ", which is overloaded or cannot replicate its event log"
 	isOver := func() bool { return inspection.isAnswered() || inspection.shown != s.requests.shown }
-	err = s.runWhen(ctx, "node "+string(inspection.node)+", which is replaying the thread, is overloaded or cannot replicate its event log", isOver, func() error {
-		if response = inspection.response; response == nil {
-			return errRevisionEnded
-		}
-		return inspection.getError()
-	})
+	for seenCount, isDone := 0, false; !isDone && err == nil; {
+		err = s.runWhen(ctx, reason, func() bool { return isOver() || inspection.progressCount > seenCount }, func() error {
+			if seenCount, isDone = inspection.progressCount, isOver(); !isDone {
+				return nil
+			}
+			if response = inspection.response; response == nil {
+				return errRevisionEnded
+			}
+			return inspection.getError()
+		})
+	}
 	return response, err
 }

@@ -73,3 +73,34 @@ func TestUnsavedLinesReachASessionOnlyWithAStop(t *testing.T) {
 		require.Equal(t, []string{"lines to 1", "summary 1.1", "stopped 1.1"}, a.readEvents())
 	})
 }
+
+func TestQueryWaitsWhileAReplayAdvances(t *testing.T) {
+	runTest(t, nil, func(t *testing.T, h *harness) {
+		h.pauseBuild()
+		h.modifyState(func() { h.nodes[1].ignoresRequests = true })
+		startQuery := func() <-chan error {
+			return startCall(func() error { _, err := h.queryLocals(2); return err })
+		}
+		reportProgress := func(node int) {
+			time.Sleep(10 * time.Second)
+			h.sendToServer(node, &pb.NodeFrame{Kind: &pb.NodeFrame_Response{Response: &pb.NodeResponse{IsReplaying: true}}})
+		}
+		result := startQuery()
+		for range 3 {
+			reportProgress(1)
+		}
+		require.Empty(t, result)
+		reportProgress(0)
+		reportProgress(0)
+		require.Len(t, result, 1, "the replay on another node has extended the wait")
+		requireCode(t, codes.DeadlineExceeded, <-result)
+
+		result = startQuery()
+		for range 6 {
+			reportProgress(1)
+		}
+		h.modifyState(func() { h.nodes[1].ignoresRequests = false })
+		h.startNodeSession("node-1")
+		require.NoError(t, <-result)
+	})
+}
