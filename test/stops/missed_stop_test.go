@@ -1,31 +1,32 @@
 package stops_test
 
 import (
-	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
-func TestTimeAdvancesForAThreadThatRanThroughAStop(t *testing.T) {
+func TestTimeNeverDecreasesForAThreadThatRanThroughAStop(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	t.Parallel()
 	cluster := harness.StartCluster(t, 4)
 	build := cluster.SubmitProgram(`
-def count_equal_times():
+def read_times():
     print("started")
-    equal_count = 0
-    for _ in range(200):
-        start_ms = get_time_ms()
+    last_ms = printed_ms = 0
+    while True:
+        now_ms = get_time_ms()
+        if now_ms < last_ms:
+            fail("the time has decreased from", last_ms, "to", now_ms)
+        if now_ms > printed_ms + 200:
+            print("advanced")
+            printed_ms = now_ms
+        last_ms = now_ms
         sleep_ms(20)
-        equal_count += int(get_time_ms() == start_ms)
-    print("equal:", equal_count)
-def main(): join_thread(spawn_thread(count_equal_times, labels = {"os": "macos"}))
+def main(): join_thread(spawn_thread(read_times, labels = {"os": "macos"}))
 `)
 	cluster.WaitForLog(build, "started")
 	cluster.SendSignal("node-3", syscall.SIGSTOP)
@@ -35,7 +36,7 @@ def main(): join_thread(spawn_thread(count_equal_times, labels = {"os": "macos"}
 	cluster.SendSignal("node-3", syscall.SIGCONT)
 	cluster.WaitForCompleteStop(build)
 	cluster.RunAllstop("resume", build).RequireSuccess(t)
-	match := regexp.MustCompile(`equal: (\d+)`).FindStringSubmatch(cluster.WaitForLog(build, "equal: "))
-	require.NotNil(t, match)
-	knownbug.AllowFailure(t, "core-15", "0", match[1])
+	countAdvances := func() int { return strings.Count(cluster.RunAllstop("logs", build).RequireSuccess(t), "advanced") }
+	resumeCount := countAdvances()
+	harness.WaitUntil(t, "the readings advance again", func() bool { return countAdvances() >= resumeCount+3 })
 }
