@@ -237,15 +237,26 @@ func (u *unitIndex) findScope(row dwarf.LineEntry) (found *scope) {
 		if candidate.entryAddress != row.Address && !containsAddress(candidate.ranges, row.Address) {
 			continue
 		}
-		line := u.getFirstLine(candidate.getFunction(), row.File)
-		if line > row.Line {
-			line = -1
-		}
-		if line >= bestLine {
+		if line := u.rankFunction(candidate.getFunction(), row); line >= bestLine {
 			found, bestLine = candidate, line
 		}
 	}
 	return found
+}
+
+// rankFunction returns the line at which function begins, or -1 if that is not before row in its file. GCC gives
+// a lambda no position, so it has the rank of its caller, except on the line of that call.
+func (u *unitIndex) rankFunction(function *scope, row dwarf.LineEntry) int {
+	if u.getTree().findOwner(function.entry, dwarf.AttrDeclFile).Tag != 0 {
+		if line := u.getFirstLine(function, row.File); line > 0 && line <= row.Line {
+			return line
+		}
+	} else if callLine, _ := function.entry.Val(dwarf.AttrCallLine).(int64); !function.isInlined() {
+		return 0
+	} else if int(callLine) != row.Line {
+		return max(u.rankFunction(function.parent.getFunction(), row), 0)
+	}
+	return -1
 }
 
 // findBodyStart returns the first address after the prologue of function, and its statement. Clang marks that, and for GCC it is the second one.

@@ -94,3 +94,13 @@ func TestOverwrittenParameterHasItsValueOrNone(t *testing.T) {
 		})
 	}
 }
+
+// GCC gives a lambda no position in the source.
+func TestLineOfAnOptimizedLambdaBelongsToIt(t *testing.T) {
+	t.Parallel()
+	separate, inlined := findMarker(t, "lambdas.cc", "separate"), findMarker(t, "lambdas.cc", "inlined")
+	separate.LogMessage, inlined.LogMessage = "{value}", "{doubled}"
+	hits := newFixture(t, command.FreezerSignal).collectHits([]string{compileProgram(t, "g++ -g -O1 lambdas.cc")}, separate, inlined)
+	require.Equal(t, [][]string{{"5"}, {"2"}}, [][]string{listMessages(hits[0], 0), listMessages(hits[1], 1)})
+	require.Equal(t, []int{1, 2}, []int{len(hits[0][0].Native.Frames), len(hits[1][0].Native.Frames)})
+}
