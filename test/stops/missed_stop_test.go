@@ -16,7 +16,7 @@ func TestTimeNeverDecreasesForAThreadThatRanThroughAStop(t *testing.T) {
 	build := cluster.SubmitProgram(`
 def read_times():
     print("started")
-    last_ms = printed_ms = 0
+    last_ms, printed_ms = 0, 0
     while True:
         now_ms = get_time_ms()
         if now_ms < last_ms:
