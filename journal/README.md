@@ -196,6 +196,7 @@ These describe designs that have been replaced. Their measurements explain why.
 | [published-artifacts](published-artifacts.md) | A record publishes an artifact, and a pin does not |
 | [handover](handover.md) | Threads leave a live node without a gap |
 | [group-failures](group-failures.md) | Copies that survive two nodes, a zone or all spot nodes |
+| [group-remainders](group-remainders.md) | Zones of controllers, the last waits, and failures in groups on a quiet host |
 | [log-quorums](log-quorums.md) | Where event logs live |
 | [recovery-time](recovery-time.md) | The waits before a recovery, and its times after a zone is lost |
 | [replay-task](replay-task.md) | Logged positions, so that no stop waits for a replay, and a memory budget for replays |

@@ -16,8 +16,10 @@ A reduced rate would only trade equal readings for a longer disagreement. It was
 A node also misses a stop if the coordinator fails while it sends the directives. If at least half of the nodes have stopped, the successor takes their reading and sets back the others; with exactly half, it took that of the running nodes before the fix of core-56.
 It cannot tell this from a partial stop that was published but not yet saved, in which the clock must not advance. The case "a node missed an unsaved stop" of `TestSuccessorIgnoresTheClocksOfLateNodes` shows the choice. It has not been reproduced on real processes.
 
-**Test.** `TestSleepsContinueAfterAMissedStop`. What is left: `TestTimeAdvancesForAThreadThatRanThroughAStop`.
+**Test.** `TestSleepsContinueAfterAMissedStop`. What is left: `TestTimeNeverDecreasesForAThreadThatRanThroughAStop`.
 
 **Cost.** The times of that node's log lines can go back. Advancing all other clocks instead was rejected, since every thread would see the time of the stop.
 
 **Still open.** Two clocks do not change it: the thread has already seen the reading that leads.
+
+**Closed.** Impossible: [a missed stop looks like an outage of the controllers](../group-remainders.md#two-cases-that-cannot-be-decided).

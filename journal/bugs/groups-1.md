@@ -1,6 +1,6 @@
 # groups-1: a stop stays partial after its client has slept
 
-Ids: groups-1. Tier 3. Status: open
+Ids: groups-1. Tier 3. Status: impossible under the rule for revisions
 
 **Found by** the model that made stops outlast a sleep. An independent model reproduced it.
 
@@ -10,4 +10,6 @@ Ids: groups-1. Tier 3. Status: open
 
 **Attempt.** Each session refreshed by itself, which broke that rule in the fault suite ([absent-clients](../absent-clients.md#the-same-stop-afterwards)). A fix has to change the rule, and should treat returning nodes alike.
 
-**Test.** `TestStopIsCompleteAgainOnceItsClientHasWoken` (test/outages), expected to fail.
+**Test.** `TestRefreshCompletesAStopOnceItsClientHasWoken` (test/outages).
+
+**Closed.** [Three promises exclude it](../group-remainders.md#two-cases-that-cannot-be-decided).
