@@ -86,7 +86,7 @@ inspect and resume on all machines at once.`,
 	root.SetOut(app.Stdout)
 	root.SetErr(app.Stderr)
 	root.PersistentFlags().StringVar(&app.configFlag, "config", "", "client configuration `FILE` (default $"+client.ConfigVariable+")")
-	addGroup(root, "Builds", app.newRunCommand(), app.newNinjaCommand(), app.newTestCommand(), app.newBazelCommand(), app.newREAPICommand(),
+	addGroup(root, "Builds", app.newRunCommand(), app.newNinjaCommand(), app.newTestCommand(), app.newMakeCommand(), app.newCompileCommand(), app.newBazelCommand(), app.newREAPICommand(),
 		app.newPsCommand(), app.newTopCommand(), app.newWaitCommand(), app.newLogsCommand(), app.newTraceCommand(),
 		app.newKillCommand(), app.newShareCommand(), app.newAuditCommand(), app.newArtifactCommand(), app.newWorkspaceCommand())
 	addGroup(root, "Debugging", app.newDebugCommand(), app.newDAPCommand(), app.newPauseCommand(), app.newInspectCommand(), app.newDumpCommand(),
@@ -95,7 +95,7 @@ inspect and resume on all machines at once.`,
 	addGroup(root, "Clusters", app.newClusterCommand(), app.newNodesCommand(), app.newControllersCommand(), app.newDrainCommand(), app.newQuotaCommand(),
 		app.newProfileCommand(), app.newCredentialsCommand(), app.newControllerCommand(), app.newNodeCommand())
 	for _, command := range root.Commands() {
-		if slices.Contains([]string{"run", "ninja", "test", "bazel", "reapi", "debug"}, command.Name()) {
+		if slices.Contains([]string{"run", "ninja", "test", "make", "bazel", "reapi", "debug"}, command.Name()) {
 			addSubmissionFlags(command)
 		}
 	}

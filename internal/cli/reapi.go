@@ -17,7 +17,7 @@ import (
 	"allstop/internal/debug/debugger"
 )
 
-// explainVariable stands for --explain under `allstop bazel`, whose flags are all Bazel's.
+// explainVariable stands for --explain under `allstop bazel` and `allstop make`, whose flags are those of the tool.
 const explainVariable = "ALLSTOP_EXPLAIN"
 
 func (app *application) newREAPICommand() *cobra.Command {

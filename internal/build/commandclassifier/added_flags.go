@@ -24,3 +24,6 @@ func (a *analysis) recordCompilation(words []word) {
 		a.compilerEnds = append(a.compilerEnds, words[0].end)
 	}
 }
+
+// IsCompilerName reports whether name is that of a compiler that this package knows, with any target and version.
+func IsCompilerName(name string) bool { return getToolKind(name) == compiler && driverName.MatchString(name) }

@@ -3,6 +3,8 @@ package poolsession
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -166,4 +168,13 @@ func IsText(words []string) bool { return utf8.ValidString(strings.Join(words, "
 // NewPriority ranks a command among those that wait for a node's CPU slots.
 func NewPriority(remainingDuration time.Duration) starlark.Value {
 	return starlark.MakeInt(int(min(remainingDuration/time.Millisecond, 1<<30)))
+}
+
+// NewStringDict returns entries in the order of their keys.
+func NewStringDict(entries map[string]string) *starlark.Dict {
+	dict := starlark.NewDict(len(entries))
+	for _, key := range slices.Sorted(maps.Keys(entries)) {
+		_ = dict.SetKey(starlark.String(key), starlark.String(entries[key])) // A string is hashable.
+	}
+	return dict
 }

@@ -1,4 +1,4 @@
-"""The build program of `allstop ninja`, `test`, `bazel` and `reapi`. The client decides what runs, and each edge, test or action that it starts is a thread.
+"""The build program of `allstop ninja`, `test`, `make`, `bazel` and `reapi`. The client decides what runs, and each edge, test or action that it starts is a thread.
 
 protocol.go describes the values that the threads exchange with the client.
 """
@@ -23,6 +23,12 @@ def run_test(index, is_repetition, name, argv, directory, env, timeout_ms, start
 
 # An action is in no table of targets, so its index is -1. A breakpoint on its target or mnemonic is one on this function, with a condition.
 def run_action(index, is_repetition, target, mnemonic, argv, directory, env, timeout_ms, labels, start):  # buildifier: disable=unused-variable
+    end = take_steps(start, argv, directory)
+    result = end.result  # buildifier: disable=unused-variable
+    finish_thread(end)
+
+# This is a compilation or link of Make, or Make itself, whose target is empty.
+def run_recipe(index, is_repetition, target, argv, directory, start):  # buildifier: disable=unused-variable
     end = take_steps(start, argv, directory)
     result = end.result  # buildifier: disable=unused-variable
     finish_thread(end)
@@ -77,7 +83,7 @@ def dispatch_threads(first_number, threads, thread_ids):
     Returns:
       The result of the build.
     """
-    entry_function = {"run_action": run_action, "run_edge": run_edge, "run_test": run_test}[SETTINGS["entry_function"]]
+    entry_function = {"run_action": run_action, "run_edge": run_edge, "run_recipe": run_recipe, "run_test": run_test}[SETTINGS["entry_function"]]
     for number in range(first_number, first_number + CHECKPOINT_INTERVAL):
         batch = call_client((0, "batch", struct(number = number, first_number = first_number, thread_ids = thread_ids)))
         thread_ids = []

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -79,21 +78,13 @@ func (r *actionRun) runThread(ctx context.Context) (*reapi.Result, error) {
 	}
 }
 
-func newStringDict(entries map[string]string) *starlark.Dict {
-	dict := starlark.NewDict(len(entries))
-	for _, key := range slices.Sorted(maps.Keys(entries)) {
-		_ = dict.SetKey(starlark.String(key), starlark.String(entries[key])) // A string is hashable.
-	}
-	return dict
-}
-
 // listActionVariables returns the arguments of run_action.
 func (r *actionRun) listActionVariables() (starlark.Tuple, int) {
 	c := r.command
 	env, size := poolsession.NewShownList(keyvalue.FormatEntries(c.Env))
 	return starlark.Tuple{
 		starlark.MakeInt(-1), starlark.String(poolsession.FormatName(c.Target)), starlark.String(poolsession.FormatName(c.Mnemonic)),
-		value.NewStringList(c.Argv), starlark.String(c.Directory), env, r.getTimeout(), newStringDict(r.labels),
+		value.NewStringList(c.Argv), starlark.String(c.Directory), env, r.getTimeout(), poolsession.NewStringDict(r.labels),
 	}, size + len(strings.Join(c.Argv, " "))
 }
 
@@ -125,7 +116,7 @@ func (r *actionRun) newNodeRun() *poolsession.NodeRun {
 	c := r.command
 	run := &poolsession.NodeRun{
 		Task: r.Task, ReadFileClock: r.Staging.ReadFileClock, CPUCount: 1,
-		Fields: starlark.StringDict{"env": newStringDict(c.Env), "timeout_ms": r.getTimeout(), "cache": starlark.Bool(c.IsCacheable)},
+		Fields: starlark.StringDict{"env": poolsession.NewStringDict(c.Env), "timeout_ms": r.getTimeout(), "cache": starlark.Bool(c.IsCacheable)},
 		FileConfig: userfiles.JobConfig{
 			Directory: c.Directory, Programs: c.Argv[:1], Arguments: c.Argv[1:], Env: keyvalue.FormatEntries(c.Env), Inputs: c.Inputs, Outputs: c.Outputs,
 			IsAction: true, IsLookupOnly: c.IsLookupOnly,

@@ -26,8 +26,6 @@ import (
 )
 
 const (
-	// maxCommandSize is Linux's limit for one argument, so a longer command fails wherever it runs.
-	maxCommandSize = 128 << 10
 	// maxLogSize bounds the output of commands in the build's log. The client prints all of it.
 	maxLogSize = limits.BuildLogSize / 16
 )
@@ -83,7 +81,7 @@ func (b *ninjaBuild) classifyJob(job *ninjabuild.Job) (command commandclassifier
 		return commandclassifier.Command{LocalReason: "it is in the console pool", Program: command.Program}, ""
 	case job.Edge.HasVariable("generator"):
 		return commandclassifier.Command{LocalReason: "it is a generator", Program: command.Program}, ""
-	case command.IsRemote() && (len(job.Command) >= maxCommandSize || !utf8.ValidString(job.Command)):
+	case command.IsRemote() && (len(job.Command) >= MaxCommandSize || !utf8.ValidString(job.Command)):
 		return commandclassifier.Command{LocalReason: "its command is too long, or not UTF-8", Program: command.Program}, ""
 	}
 	return command, localRest
@@ -189,7 +187,7 @@ func (r *jobRun) formatLog(output []byte) string {
 
 // listEdgeVariables returns the arguments of run_edge.
 func (r *jobRun) listEdgeVariables() (starlark.Tuple, int) {
-	job, command := r.job, r.job.Command[:min(len(r.job.Command), maxCommandSize)]
+	job, command := r.job, r.job.Command[:min(len(r.job.Command), MaxCommandSize)]
 	variables, size := starlark.Tuple{starlark.MakeInt(r.index), starlark.String(job.Edge.Rule.Name), starlark.String(command)}, len(command)
 	explicitCount := min(len(job.Edge.Inputs), len(job.Inputs))
 	for _, paths := range [][]string{job.Inputs[:explicitCount], job.Inputs[explicitCount:], job.OrderOnlyInputs, job.Outputs} {

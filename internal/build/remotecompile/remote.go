@@ -47,11 +47,8 @@ func (r *jobRun) runRemotely(ctx context.Context, isLookupOnly bool) (result *ni
 
 func (r *jobRun) describeFiles() userfiles.JobConfig {
 	job, command := r.job, r.command
-	config := userfiles.JobConfig{
-		Directory: r.Directory, Env: r.build.environment, Programs: command.Programs, Arguments: command.Arguments, Inputs: job.Inputs,
-		UsesFileTimes: command.UsesFileTimes, IsRelocatable: !command.HasAddedProgram,
-	}
-	if job.ResponseFile != "" {
+	config := DescribeCommand(command, r.Directory, r.build.environment)
+	if config.Inputs = job.Inputs; job.ResponseFile != "" {
 		config.Inputs = append(slices.Clip(job.Inputs), job.ResponseFile)
 	}
 	outputs := job.Outputs
@@ -66,9 +63,6 @@ func (r *jobRun) describeFiles() userfiles.JobConfig {
 		} else {
 			config.Outputs = append(config.Outputs, output)
 		}
-	}
-	if config.IsRelocatable && command.IsCompilation {
-		config.PreprocessorArgv = []string{"/bin/sh", "-c", command.Text + " -E -P -w"}
 	}
 	return config
 }
@@ -160,15 +154,8 @@ func (r *jobRun) runSuccessfully(ctx context.Context, run *poolsession.NodeRun) 
 	if endRun(); err != nil {
 		return nil, nil, err
 	}
-	if exitCode := call.GetInteger("exit_code"); exitCode != 0 {
-		// Only the user's machine can tell whether the node was the cause, and leave the files that Ninja would.
-		return nil, nil, poolsession.NewFallbackError("it exited with code %d on %s", exitCode, call.Node)
-	}
-	for _, output := range run.FileConfig.ReplacedOutputs {
-		// A program that truncates the old file keeps its mode, which the node has not seen.
-		if old, err := os.Lstat(r.ResolvePath(output)); err == nil && findChange(verification.Changes, r.ResolvePath(output)).GetPermissions() != uint32(old.Mode().Perm()) {
-			return nil, nil, poolsession.NewFallbackError("it has not written %s with its present mode", output)
-		}
+	if err := CheckResult(run, call, verification); err != nil {
+		return nil, nil, err
 	}
 	result := &ninjabuild.Result{Output: []byte(call.GetText("stdout")), IsRemote: true, IsCached: call.GetField("cached") == starlark.True, Duration: call.GetDuration()}
 	r.node, r.endTime = call.Node, r.Clock.ReadTime()

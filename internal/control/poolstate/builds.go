@@ -291,6 +291,8 @@ func FormatBuildName(program *pb.Program) string {
 		return "test -C " + targets.Directory
 	} else if targets.GetEntryFunction() == "run_action" {
 		return "remote actions"
+	} else if targets.GetEntryFunction() == "run_recipe" {
+		return "make -C " + targets.Directory
 	} else if targets != nil {
 		return "ninja -C " + targets.Directory
 	}

@@ -69,7 +69,7 @@ func (a *SharedAction) inspectRun(session *fileview.Session, outputs *Outputs, r
 	if !a.isCompilation() && (unrelocatableLinkPattern.MatchString(commandLine) || session.HasReadFile(linkTimeCompilerPattern)) {
 		return false, false
 	}
-	texts := [][]byte{result.Stdout}
+	texts := [][]byte{result.Stdout, result.Stderr}
 	for _, change := range outputs.Changes {
 		// Only the directories of the roots move.
 		if !strings.HasPrefix(a.relocation.MarkRoots(change.Path), "\x00") {

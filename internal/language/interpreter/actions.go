@@ -3,6 +3,7 @@ package interpreter
 import (
 	"cmp"
 	"fmt"
+	"path"
 	"regexp"
 	"strings"
 
@@ -15,12 +16,20 @@ import (
 // they start, so no table lists them. The function has the parameters is_repetition, target and mnemonic.
 const ActionFunction = "run_action"
 
-// actionNamePattern matches a Bazel label or a mnemonic.
-var actionNamePattern = regexp.MustCompile(`^(//|@|[A-Z][A-Za-z0-9]*$)`)
+// RecipeFunction is that of a build of Make, whose threads are unknown too. It has the parameters is_repetition and target.
+const RecipeFunction = "run_recipe"
 
-// IsActionName reports whether a breakpoint on name is one on a target or a mnemonic. targets may be nil.
+var (
+	// actionNamePattern matches a Bazel label or a mnemonic.
+	actionNamePattern = regexp.MustCompile(`^(//|@|[A-Z][A-Za-z0-9]*$)`)
+	// outputNamePattern matches a path that is neither the name of a native function nor a source with a line.
+	outputNamePattern = regexp.MustCompile(`^[^:]*[./-][^:]*$`)
+)
+
+// IsActionName reports whether a breakpoint on name is one on a target, a mnemonic or an output of Make. targets may be nil.
 func IsActionName(targets *pb.TargetMap, name string) bool {
-	return targets.GetEntryFunction() == ActionFunction && actionNamePattern.MatchString(name)
+	return targets.GetEntryFunction() == ActionFunction && actionNamePattern.MatchString(name) ||
+		targets.GetEntryFunction() == RecipeFunction && outputNamePattern.MatchString(name)
 }
 
 // formatCondition returns the condition of breakpoint, restricted to the actions that it names.
@@ -29,6 +38,10 @@ func formatCondition(targets *pb.TargetMap, breakpoint *pb.Breakpoint) string {
 	if !IsActionName(targets, breakpoint.GetFunction()) {
 		return condition
 	}
+	selection := syntax.Quote(breakpoint.GetFunction(), false) + " in (target, mnemonic)"
+	if targets.GetEntryFunction() == RecipeFunction {
+		selection = syntax.Quote(path.Clean(breakpoint.GetFunction()), false) + " == target"
+	}
 	// The line break ends a comment in the condition.
-	return fmt.Sprintf("not is_repetition and %s in (target, mnemonic) and (%s\n)", syntax.Quote(breakpoint.GetFunction(), false), cmp.Or(condition, "True"))
+	return fmt.Sprintf("not is_repetition and %s and (%s\n)", selection, cmp.Or(condition, "True"))
 }

@@ -24,7 +24,7 @@ func resolveInSource(index *source.Index, targets *pb.TargetMap, requested *pb.B
 		requested.Function = targets.GetEntryFunction()
 	} else if IsActionName(targets, requested.GetFunction()) {
 		requested = requested.CloneVT()
-		requested.Function = ActionFunction
+		requested.Function = targets.GetEntryFunction()
 	}
 	return index.ResolveBreakpoint(requested)
 }

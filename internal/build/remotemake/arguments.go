@@ -1,0 +1,64 @@
+package remotemake
+
+import (
+	"path/filepath"
+	"strings"
+)
+
+// Invocation is what Allstop needs to know of Make's arguments.
+type Invocation struct {
+	// Directory is the result of all options -C, or ".".
+	Directory string
+	// HasJobCount is set if the user has chosen the number of jobs.
+	HasJobCount bool
+}
+
+// ParseInvocation takes Make's arguments, and the values of the variables from which it takes further options.
+func ParseInvocation(arguments []string, flagVariables ...string) Invocation {
+	invocation := parseOptions(arguments)
+	for _, value := range flagVariables {
+		words := strings.Fields(value)
+		if len(words) > 0 && !strings.HasPrefix(words[0], "-") && !strings.Contains(words[0], "=") {
+			words[0] = "-" + words[0]
+		}
+		invocation.HasJobCount = invocation.HasJobCount || parseOptions(words).HasJobCount
+	}
+	return invocation
+}
+
+// parseOptions follows getopt_long, which accepts any unambiguous prefix of a long option.
+func parseOptions(arguments []string) Invocation {
+	invocation := Invocation{Directory: "."}
+	for index := 0; index < len(arguments) && arguments[index] != "--"; index++ {
+		var option byte
+		var value string
+		var hasValue bool
+		if long, isLong := strings.CutPrefix(arguments[index], "--"); isLong {
+			long, value, hasValue = strings.Cut(long, "=")
+			if strings.HasPrefix(long, "jo") {
+				option = 'j'
+			} else if strings.HasPrefix(long, "di") {
+				option = 'C'
+			}
+		} else if letters, isShort := strings.CutPrefix(arguments[index], "-"); isShort {
+			// The rest of the word is the value of the first option that can have one.
+			if offset := strings.IndexAny(letters, "CEfIoWjlO"); offset >= 0 {
+				option, value, hasValue = letters[offset], letters[offset+1:], offset+1 < len(letters)
+			}
+		}
+		if !hasValue && strings.IndexByte("CEfIoW", option) >= 0 && index+1 < len(arguments) {
+			index++
+			value = arguments[index]
+		}
+		switch {
+		case option == 'j':
+			invocation.HasJobCount = true
+		case option == 'C' && filepath.IsAbs(value):
+			invocation.Directory = value
+		case option == 'C':
+			// Join would remove a .. that follows a link.
+			invocation.Directory += "/" + value
+		}
+	}
+	return invocation
+}

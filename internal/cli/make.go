@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/build/compilelauncher"
+	"allstop/internal/build/ninjabuild"
+	"allstop/internal/build/remotemake"
+	"allstop/internal/client"
+	"allstop/internal/debug/debugger"
+)
+
+func (app *application) newMakeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "make ARGUMENT...",
+		Short: "Run GNU Make, with its compilations and links as the threads of one build",
+		Long: `Run the make in PATH with these arguments, in parallel unless -j says otherwise. Its output and exit code are Make's.
+Only --config, --priority and --share before all other arguments are Allstop's.`,
+		Example:            "  allstop make -C build all",
+		DisableFlagParsing: true,
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		app.hasStarted = true
+		arguments, err := parseLeadingFlags(command.Flags(), arguments)
+		if err != nil {
+			return err
+		}
+		ctx, stop := notifyOfInterrupts(command.Context())
+		defer stop()
+		return app.runMake(ctx, arguments)
+	}
+	return command
+}
+
+func (app *application) runMake(ctx context.Context, arguments []string) error {
+	program, err := exec.LookPath("make")
+	if err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	argv := append([]string{"make"}, arguments...)
+	invocation := remotemake.ParseInvocation(arguments, os.Getenv("MAKEFLAGS"), os.Getenv("GNUMAKEFLAGS"))
+	// Within a build, the launchers already reach the pool.
+	if os.Getenv(compilelauncher.SocketVariable) == "" {
+		err = fmt.Errorf("%w: %s is not set", ninjabuild.ErrUnavailable, client.ConfigVariable)
+		if app.getConfigPath() != "" {
+			err = app.runMakeOnPool(ctx, argv, invocation)
+		}
+		if !errors.Is(err, ninjabuild.ErrUnavailable) {
+			return err
+		}
+		fmt.Fprintf(app.Stderr, "allstop: %s. The build runs on this machine.\n", strings.Join(strings.Fields(err.Error()), " "))
+	}
+	if !invocation.HasJobCount {
+		argv = append([]string{"make", fmt.Sprint("-j", runtime.GOMAXPROCS(0))}, arguments...)
+	}
+	return withExitCode(exitUsage, syscall.Exec(program, argv, os.Environ()))
+}
+
+func (app *application) runMakeOnPool(ctx context.Context, argv []string, invocation remotemake.Invocation) error {
+	link := app.newPoolLink(&poolFlags{nodeCount: defaultNodeCount}, true)
+	defer func() { link.closePool() }()
+	config := link.newConfig(ctx, func(*pb.BuildStatus) error { return nil })
+	config.Explains = os.Getenv(explainVariable) == "1"
+	result, err := remotemake.RunMake(ctx, config, argv, invocation)
+	if link.stopWatching(); result == nil {
+		return err
+	}
+	fmt.Fprintf(app.Stderr, "%s: %s: %s on the pool, %s, %s on this machine\n", client.FormatBuildID(result.Status.Build), client.FormatBuildState(result.Status.State),
+		debugger.FormatCount(result.RemoteCount, "command"), debugger.FormatCount(result.CachedCount, "cache hit"), debugger.FormatNumber(result.LocalCount))
+	switch {
+	case ctx.Err() != nil:
+		return &exitError{code: 128 + int(ninjabuild.GetInterruptSignal(ctx))}
+	case err != nil:
+		return explainEarlyEnd(err, result.Status)
+	case result.Exit.Code != 0:
+		return &exitError{code: result.Exit.Code}
+	}
+	return nil
+}
+
+func (app *application) newCompileCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "compile -- COMPILER ARGUMENT...",
+		Short:   "Run a compiler, on the pool if allstop make has started it",
+		Long:    `This is the launcher for a Makefile that names its compiler by a path. Outside allstop make, it only runs the compiler.`,
+		Example: `  allstop make CC="allstop compile -- /opt/gcc/bin/gcc"`,
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			app.hasStarted = true
+			if exitCode := compilelauncher.RunCompiler(arguments); exitCode != 0 {
+				return &exitError{code: exitCode}
+			}
+			return nil
+		},
+	}
+}
