@@ -214,3 +214,5 @@ These describe designs that have been replaced. Their measurements explain why.
 | [rebuild-rules](rebuild-rules.md) | Two rules for rebuilds |
 | [thread-states](thread-states.md) | Explicit states of a thread |
 | [zone-loss-on-machines](zone-loss-on-machines.md) | The loss of a zone on separate machines, and stops there beside the release |
+| [make](make.md) | Make as one build: scripts in `PATH`, and a jobserver with loans |
+| [path-maps](path-maps.md) | Prefix maps for a team's cache |

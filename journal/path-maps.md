@@ -1,0 +1,31 @@
+# Prefix maps for a team's cache
+
+## Problem
+
+With `-g`, every object names its directory, so a second checkout had no hits: 0 of 56 in json-c's Debug build, and 0 of 73 in Pixman under Meson. The cache already shared results under a user's own maps.
+
+## Decisions
+
+- **The flag edits the graph after parsing,** so `.ninja_log` has the hash of the changed command. Adding the flags only on the pool was rejected: Ninja would take mapped objects for its own, and a fallback would give other bytes.
+- **Paths become relative to the build directory.** A map of each root to `.` would share between more layouts, but the compilation directory and the file name no longer lead to the source together, and two roots can collide.
+  The price is that checkouts must have the same layout.
+- **Each replacement is right for every path with its prefix,** because compilers compare characters. `-ffile-prefix-map=/x/build=.` would turn `/x/build-deps/a.h` into `.-deps/a.h`.
+- **The advice comes from the node,** which has searched the object for the roots anyway. It does not know whether another checkout exists.
+
+The first test found two older faults. The debugger dropped leading `../`, so a breakpoint in `library/main.c` also stopped in `../main.c`; it now decides such names by the files of the checkout. And a local command had no source text for a relative name.
+
+## Results
+
+Hits among the compilations of a second checkout, under another name or parent, with GCC 12. One run each, with one user's credentials.
+
+| Project | Configuration | With the flag | Without |
+|---|---|---|---|
+| json-c | CMake Debug / Release | 55 of 56 / 55 of 56 | 0 / 54 |
+| libgit2 | CMake Debug / Release | 178 of 179 / 178 of 179 | |
+| libarchive | CMake Debug | 686 of 687 | |
+| Abseil | CMake Debug | 119 of 119 | |
+| Jansson | CMake Debug | 31 of 31; Clang 14: 28 | |
+| GLib | Meson | 431 of 431 | |
+| Pixman | Meson | 73 of 73 | 0 |
+
+Pixman had 33 hits until `-fopenmp` was listed as safe. Clang's misses use `assert`, whose `__PRETTY_FUNCTION__` can hold a path.
