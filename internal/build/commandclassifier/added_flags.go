@@ -26,4 +26,6 @@ func (a *analysis) recordCompilation(words []word) {
 }
 
 // IsCompilerName reports whether name is that of a compiler that this package knows, with any target and version.
-func IsCompilerName(name string) bool { return getToolKind(name) == compiler && driverName.MatchString(name) }
+func IsCompilerName(name string) bool {
+	return getToolKind(name) == compiler && driverName.MatchString(name)
+}

@@ -287,13 +287,14 @@ func (s *State) shareBuild(request *pb.ShareBuildRequest) (*pb.BuildRecord, erro
 // FormatBuildName returns the name under which a build is listed. The name of a Ninja or test build includes
 // its directory, so that a client can find the build after its program has been discarded.
 func FormatBuildName(program *pb.Program) string {
-	if targets := program.GetTargetMap(); targets.GetEntryFunction() == "run_test" {
+	switch targets := program.GetTargetMap(); {
+	case targets.GetEntryFunction() == "run_test":
 		return "test -C " + targets.Directory
-	} else if targets.GetEntryFunction() == "run_action" {
+	case targets.GetEntryFunction() == "run_action":
 		return "remote actions"
-	} else if targets.GetEntryFunction() == "run_recipe" {
+	case targets.GetEntryFunction() == "run_recipe":
 		return "make -C " + targets.Directory
-	} else if targets != nil {
+	case targets != nil:
 		return "ninja -C " + targets.Directory
 	}
 	return program.GetMainFile()
