@@ -47,7 +47,7 @@ func New(config *Config) (*Client, error) {
 	dialer.UseControllerTunnels(config.Controllers)
 	fetcher := newRevocationFetcher(dialer, credentials, config.Controllers)
 	router := newRouter(config.Controllers, fetcher.connectController, dialer.CountTraffic())
-	router.reloadControllers, router.isTemporary = config.reloadControllers, config.IsTemporary
+	router.callEarly, router.reloadControllers, router.isTemporary = fetcher.callEarly, config.reloadControllers, config.IsTemporary
 	router.poolIdentity = cmp.Or(config.PoolIdentity, router.poolIdentity)
 	fetcher.recordContact = func() { router.hasContact.Store(true) }
 	return &Client{config: config, dialer: dialer, router: router, user: credentials.GetIdentity()}, nil
@@ -57,13 +57,17 @@ func New(config *Config) (*Client, error) {
 func (c *Client) AddControllerAddress(address string) { c.router.addControllers(address) }
 
 // Clone returns a client with its own connections, on which the transfers of c cause no delay.
-// If c has reached the pool, the clone takes a failure to connect for an outage, and not for a wrong address.
+// It begins to connect at once, and shares what c knows: the routes, and whether a failure to connect is an outage or a wrong address.
 func (c *Client) Clone() (*Client, error) {
 	clone, err := New(c.config)
-	if err == nil {
-		clone.router.hasContact.Store(c.router.hasContact.Load())
+	if err != nil {
+		return nil, err
 	}
-	return clone, err
+	clone.router.poolKnowledge = c.router.poolKnowledge
+	if controllers := clone.router.listControllers(); len(controllers) > 0 {
+		go clone.router.connect(controllers[0]) //nolint:errcheck // The first request meets the error again.
+	}
+	return clone, nil
 }
 
 // DropConnections fails the calls in progress as a failover does. Later calls connect again.

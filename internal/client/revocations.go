@@ -20,7 +20,8 @@ import (
 )
 
 // revocationFetcher makes its dialer refuse each controller that another knows to be revoked. A revoked controller does not
-// say so itself, so no request precedes the answers of two controllers of one pool, or of all configured addresses. Later answers still apply.
+// say so itself, so no request but those of callEarly precedes the answers of two controllers of one pool, or of all configured addresses.
+// Later answers still apply.
 type revocationFetcher struct {
 	dialer              *transport.Dialer
 	credentials         *identity.Credentials
@@ -57,6 +58,31 @@ func (f *revocationFetcher) connectController(address string) (grpc.ClientConnIn
 		}
 	}
 	return f.getConnection(address)
+}
+
+// earlyCall is a request without effects, which reveals at most the id of a build. It returns who has answered, and its error.
+type earlyCall = func(grpc.ClientConnInterface) (*peer.Peer, error)
+
+// callEarly is connectController followed by call, but saves a round trip: call runs while the revocations are fetched. It runs
+// again unless its controller has answered and is not revoked. After an error, the caller must discard the results of call.
+func (f *revocationFetcher) callEarly(address string, call earlyCall) error {
+	connection, err := f.getConnection(address)
+	if err != nil {
+		return err
+	}
+	if !wakeup.IsClosed(f.confirmed) {
+		confirmation := make(chan error, 1)
+		go func() { confirmation <- f.fetchRevocations(address) }()
+		controller, callErr := call(connection)
+		if err := <-confirmation; err != nil {
+			return err
+		}
+		if status.Code(callErr) != codes.Unavailable && (controller.AuthInfo == nil || !f.credentials.IsRevoked(transport.GetServerIdentity(controller))) {
+			return nil
+		}
+	}
+	_, _ = call(connection) // The caller keeps both results.
+	return nil
 }
 
 // getConnection resolves address first, so that the timeout of a request does not include the lookup.

@@ -67,19 +67,26 @@ type router struct {
 	// reloadControllers returns the addresses that are configured now. It may be nil.
 	reloadControllers func() []string
 	connect           func(address string) (grpc.ClientConnInterface, error)
-	getTraffic        func(address string) *transport.Traffic
+	// callEarly is as revocationFetcher.callEarly.
+	callEarly  func(address string, call earlyCall) error
+	getTraffic func(address string) *transport.Traffic
 	// announceWait receives a line for the user with the reason for a long wait.
 	announceWait func(text string)
 	timeouts     timeouts
-	// hasContact is set once any controller has accepted a connection.
-	hasContact atomic.Bool
+	*poolKnowledge
 	// poolIdentity excludes the controllers of other pools from routes.
 	poolIdentity *PoolIdentity
-	// routes maps a routeKey to the route that last served it.
-	routes sync.Map
-	outage sharedOutage
+	outage       sharedOutage
 	// isTemporary is as in Config.
 	isTemporary bool
+}
+
+// poolKnowledge is shared by a client and its clones.
+type poolKnowledge struct {
+	// hasContact is set once any controller has accepted a connection.
+	hasContact atomic.Bool
+	// routes maps a routeKey to the route that last served it.
+	routes sync.Map
 }
 
 // route names the controller that serves a build.
@@ -108,7 +115,17 @@ func newRouter(controllers []string, connect func(string) (grpc.ClientConnInterf
 	// A random order spreads the clients of a pool over its controllers.
 	shuffled := slices.Clone(controllers)
 	rand.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
-	return &router{controllers: shuffled, connect: connect, getTraffic: getTraffic, announceWait: func(string) {}, timeouts: defaultTimeouts, poolIdentity: &PoolIdentity{}}
+	callEarly := func(address string, call earlyCall) error {
+		connection, err := connect(address)
+		if err == nil {
+			_, _ = call(connection) // The caller keeps both results.
+		}
+		return err
+	}
+	return &router{
+		controllers: shuffled, connect: connect, callEarly: callEarly, getTraffic: getTraffic, announceWait: func(string) {}, timeouts: defaultTimeouts,
+		poolIdentity: &PoolIdentity{}, poolKnowledge: &poolKnowledge{},
+	}
 }
 
 func (r *router) listControllers() []string {
@@ -201,18 +218,21 @@ func (r *router) routeRequest(ctx context.Context, request request) error {
 }
 
 // requestStatus asks the controller at address where build is served.
-func (r *router) requestStatus(ctx context.Context, address string, build ids.Build) (*pb.BuildStatus, error) {
-	connection, err := r.connect(address)
-	if err != nil {
-		return nil, err
-	}
-	requestCtx, cancel := context.WithTimeout(ctx, r.timeouts.silence)
-	defer cancel()
-	var controller peer.Peer
+func (r *router) requestStatus(ctx context.Context, address string, build ids.Build) (buildStatus *pb.BuildStatus, err error) {
 	var trailer metadata.MD
-	buildStatus, err := pb.NewPoolServiceClient(connection).LocateBuild(requestCtx, &pb.BuildRequest{Build: build}, grpc.Peer(&controller), grpc.Trailer(&trailer))
-	if controller.Addr != nil {
-		r.hasContact.Store(true)
+	connectErr := r.callEarly(address, func(connection grpc.ClientConnInterface) (*peer.Peer, error) {
+		requestCtx, cancel := context.WithTimeout(ctx, r.timeouts.silence)
+		defer cancel()
+		var controller peer.Peer
+		trailer = nil
+		buildStatus, err = pb.NewPoolServiceClient(connection).LocateBuild(requestCtx, &pb.BuildRequest{Build: build}, grpc.Peer(&controller), grpc.Trailer(&trailer))
+		if controller.Addr != nil {
+			r.hasContact.Store(true)
+		}
+		return &controller, err
+	})
+	if connectErr != nil {
+		return nil, connectErr
 	}
 	if status.Code(err) == codes.DeadlineExceeded {
 		return nil, fmt.Errorf("%w for %s", errSilent, r.timeouts.silence)
@@ -241,6 +261,13 @@ func (r *router) findRoute(ctx context.Context, key routeKey, candidates []strin
 		r.routes.Store(key, found)
 	}
 	return found, err
+}
+
+// recordCoordinator saves the first request for a build its lookup.
+func (r *router) recordCoordinator(buildStatus *pb.BuildStatus) {
+	if buildStatus.End == nil && buildStatus.CoordinatorAddress != "" {
+		r.routes.LoadOrStore(routeKey{build: buildStatus.Build}, route{address: buildStatus.CoordinatorAddress})
+	}
 }
 
 // lookUpRoute asks the first of candidates which controller serves build, and the next as soon as the

@@ -164,5 +164,8 @@ func (c *Client) SendSubmission(ctx context.Context, request *pb.SubmitBuildRequ
 		status, err = pb.NewPoolServiceClient(connection).SubmitBuild(ctx, request)
 		return err
 	})
+	if err == nil {
+		c.router.recordCoordinator(status)
+	}
 	return status, err
 }

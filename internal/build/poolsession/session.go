@@ -166,9 +166,10 @@ func (s *Session) StartBuild(ctx context.Context, description BuildDescription) 
 	}
 	var submission *client.PreparedBuild
 	var preparation errgroup.Group
-	var stagingErr error
+	var agentErr, stagingErr error
 	preparation.Go(func() (err error) {
 		s.openFiles(description)
+		agentErr = s.createAgent(description, runner)
 		if submission, err = s.prepareSubmission(description); err != nil {
 			return err
 		}
@@ -179,11 +180,15 @@ func (s *Session) StartBuild(ctx context.Context, description BuildDescription) 
 	if preparationErr := preparation.Wait(); preparationErr != nil {
 		err = &client.ProgramError{Err: preparationErr}
 	}
-	if err == nil {
-		err = s.submitBuild(ctx, description, submission, runner)
+	if err = cmp.Or(err, agentErr); err == nil {
+		err = s.submitBuild(ctx, description, submission)
 	}
 	if s.runner = runner; err == nil {
 		return nil
+	}
+	if agentErr == nil {
+		s.agent.Close()
+		s.downloadPool.Close()
 	}
 	runner.Close()
 	// DATA_LOSS means that the nodes refuse the controllers.
@@ -250,7 +255,8 @@ func (s *Session) closeFiles() error {
 	return errors.Join(s.Files.Close(), s.Staging.RemoveDirectory())
 }
 
-func (s *Session) submitBuild(ctx context.Context, description BuildDescription, submission *client.PreparedBuild, runner *command.Runner) (err error) {
+// createAgent also opens the further connections of the session, whose handshakes then overlap those of the first.
+func (s *Session) createAgent(description BuildDescription, runner *command.Runner) (err error) {
 	// Uploads are urgent, and must not wait behind downloads in the buffers of a connection.
 	if s.downloadPool, err = s.pool.Clone(); err != nil {
 		return err
@@ -264,12 +270,15 @@ func (s *Session) submitBuild(ctx context.Context, description BuildDescription,
 		ReadSource: sources.ReadSource, MatchesModule: sources.MatchesModule, CanLeave: s.canLeave.Load,
 	})
 	if err != nil {
-		return err
+		s.downloadPool.Close()
 	}
+	return err
+}
+
+func (s *Session) submitBuild(ctx context.Context, description BuildDescription, submission *client.PreparedBuild) (err error) {
 	submission.Options.ClientKeyDigest, submission.Options.RestartsLostThreads = s.agent.GetKeyDigest(), true
 	submission.Options.MaxNodes = cmp.Or(submission.Options.MaxNodes, uint32(s.Capacity.GetSize().nodeCount))
 	if s.Status, err = s.pool.SubmitBuild(ctx, submission); err != nil {
-		s.agent.Close()
 		return err
 	}
 	s.id = s.Status.Build

@@ -28,7 +28,7 @@ var errBuildEnded = errors.New("the build has ended")
 
 // Config holds the dependencies of an Agent.
 type Config struct {
-	// Pool supplies the addresses and credentials. The agent opens its own connections.
+	// Pool supplies the addresses and credentials. The agent opens its own connections, from New on.
 	Pool *client.Client
 	// Commands is the group in which RunCommand runs. The agent freezes it during a stop, and closes it at its end.
 	Commands *command.Group
@@ -66,6 +66,8 @@ type Agent struct {
 	done chan struct{}
 	// wasIdle is set before done closes.
 	wasIdle bool
+	// controlPool and bulkPool each carry one stream.
+	controlPool, bulkPool *client.Client
 	// streams counts the goroutines of JoinBuild.
 	streams  sync.WaitGroup
 	gate     *gate
@@ -88,6 +90,10 @@ func New(config Config) (*Agent, error) {
 	a.debugger.CanSendFile = config.CanSendFile
 	stopSessions, err := serveSessions(getSocketName(a.GetKeyDigest()), a.debugger)
 	if err != nil {
+		return nil, err
+	}
+	if err := a.openPools(); err != nil {
+		stopSessions()
 		return nil, err
 	}
 	a.ctx, a.cancel = context.WithCancelCause(context.Background())
@@ -157,6 +163,8 @@ func (a *Agent) Close() {
 	a.cancel(context.Canceled)
 	<-a.done
 	a.streams.Wait()
+	a.controlPool.Close()
+	a.bulkPool.Close()
 }
 
 // RunEffect calls effect once the gate is open or the agent has ended, unless ctx ends first. A stop is confirmed only

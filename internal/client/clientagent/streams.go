@@ -41,6 +41,16 @@ func (s sender) sendFrame(frame *pb.NodeFrame) {
 	}
 }
 
+func (a *Agent) openPools() (err error) {
+	if a.controlPool, err = a.config.Pool.Clone(); err != nil {
+		return err
+	}
+	if a.bulkPool, err = a.config.Pool.Clone(); err != nil {
+		a.controlPool.Close()
+	}
+	return err
+}
+
 // JoinBuild connects the agent to the build that was submitted with its key digest, and returns at once. It must be called at most once.
 func (a *Agent) JoinBuild(build ids.Build) {
 	a.build = build
@@ -55,9 +65,9 @@ func (a *Agent) JoinBuild(build ids.Build) {
 
 // maintainStream keeps one of the two streams open, across failovers, until the agent ends.
 func (a *Agent) maintainStream(isControl bool) error {
-	pool, err := a.config.Pool.Clone()
-	if err != nil {
-		return err
+	pool := a.bulkPool
+	if isControl {
+		pool = a.controlPool
 	}
 	defer pool.Close()
 	ctx, cancel := context.WithCancel(context.Background())
