@@ -21,6 +21,7 @@ import (
 	"allstop/internal/base/pages"
 	"allstop/internal/base/pb"
 	"allstop/internal/base/wakeup"
+	"allstop/internal/net/transport"
 )
 
 // Caller reaches the coordinator of a build. *client.Client implements it.
@@ -99,7 +100,7 @@ type unaryMethod[Request, Response any] = func(pb.DebugServiceClient, context.Co
 func callMethod[Request, Response any](ctx context.Context, caller Caller, build ids.Build, method unaryMethod[Request, Response], request Request) (Response, error) {
 	var response Response
 	err := caller.CallBuild(ctx, build, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
-		response, err = method(pb.NewDebugServiceClient(connection), ctx, request)
+		response, err = method(pb.NewDebugServiceClient(connection), ctx, request, transport.CompressCall)
 		return err
 	})
 	return response, err
@@ -112,7 +113,7 @@ func callSnapshotMethod[Request any](ctx context.Context, caller Caller, build i
 	err = caller.CallBuild(ctx, build, func(ctx context.Context, connection grpc.ClientConnInterface) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		stream, err := method(pb.NewDebugServiceClient(connection), ctx, request)
+		stream, err := method(pb.NewDebugServiceClient(connection), ctx, request, transport.CompressCall)
 		if err == nil {
 			snapshot, err = pages.ReceiveSnapshot(stream.Recv)
 		}

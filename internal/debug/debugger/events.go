@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -18,6 +19,7 @@ import (
 	"allstop/internal/base/wakeup"
 	"allstop/internal/client"
 	"allstop/internal/client/clientagent"
+	"allstop/internal/net/transport"
 )
 
 const (
@@ -80,7 +82,12 @@ type Event struct {
 // One goroutine owns it, until the build ends or the session closes.
 type eventStream struct {
 	session *Session
+	build   ids.Build
 	handle  func(Event)
+	// described closes once session has its status and program. Until then the stream uses neither.
+	described chan struct{}
+	// hasAnswer is set once a coordinator has accepted the session.
+	hasAnswer atomic.Bool
 	// attached receives the outcome of the first connection.
 	attached    chan error
 	isAttached  bool
@@ -96,21 +103,29 @@ type eventStream struct {
 	confirmMessage func(sequence uint64)
 }
 
-// openStream returns once the coordinator knows the session.
-func (s *Session) openStream(ctx context.Context, handle func(Event)) error {
+// startStream returns at once. No event precedes waitUntilAttached.
+func (s *Session) startStream(ctx context.Context, build ids.Build, handle func(Event)) *eventStream {
 	streamContext := client.WithLongOutageTimeout(s.startEvents(ctx, handle))
-	stream := &eventStream{session: s, handle: s.events.deliverEvent, attached: make(chan error, 1), lineCounts: map[uint32]uint64{}}
+	stream := &eventStream{
+		session: s, build: build, handle: s.events.deliverEvent, described: make(chan struct{}), attached: make(chan error, 1), lineCounts: map[uint32]uint64{},
+	}
 	stream.confirmMessage = func(sequence uint64) { go s.confirmMessage(streamContext, sequence) }
 	s.watchStatus = sync.OnceFunc(func() { go s.reportWaitingReasons(streamContext, stream.handle) })
 	go stream.runStream(streamContext)
+	return stream
+}
+
+// waitUntilAttached returns once the coordinator knows the session, which must have its status and program.
+func (e *eventStream) waitUntilAttached(ctx context.Context) error {
+	close(e.described)
 	select {
-	case err := <-stream.attached:
+	case err := <-e.attached:
 		if err != nil {
-			s.Close()
+			e.session.Close()
 		}
 		return err
 	case <-ctx.Done():
-		s.Close()
+		e.session.Close()
 		return ctx.Err()
 	}
 }
@@ -143,7 +158,7 @@ func (s *Session) reportWaitingReasons(ctx context.Context, handle func(Event)) 
 func (e *eventStream) runStream(ctx context.Context) {
 	session := e.session
 	for {
-		err := session.pool.CallBuild(ctx, session.GetBuild(), e.receiveEvents)
+		err := session.pool.CallBuild(ctx, e.build, e.receiveEvents)
 		if e.hasEnded || ctx.Err() != nil {
 			return
 		}
@@ -179,8 +194,8 @@ func (s mergedEventStream) Recv() (*pb.DebugEvent, error) {
 
 // receiveEvents reads one connection's stream. It returns nil only if the build has ended.
 func (e *eventStream) receiveEvents(ctx context.Context, connection grpc.ClientConnInterface) error {
-	request := &pb.AttachRequest{Build: e.session.GetBuild(), Session: e.session.id, Logs: true, LocalCount: PageSize}
-	stream, err := pb.NewDebugServiceClient(connection).Attach(ctx, request)
+	request := &pb.AttachRequest{Build: e.build, Session: e.session.id, Logs: true, LocalCount: PageSize}
+	stream, err := pb.NewDebugServiceClient(connection).Attach(ctx, request, transport.CompressCall)
 	if err != nil {
 		return err
 	}
@@ -188,6 +203,12 @@ func (e *eventStream) receiveEvents(ctx context.Context, connection grpc.ClientC
 	event, err := stream.Recv()
 	if err != nil {
 		return err
+	}
+	e.hasAnswer.Store(true)
+	select {
+	case <-e.described:
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 	defer func() { e.lastContact = time.Now() }()
 	if e.isAttached {

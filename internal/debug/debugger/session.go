@@ -1,6 +1,7 @@
 package debugger
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -75,7 +76,7 @@ func LaunchBuild(ctx context.Context, pool Pool, submission client.Submission, h
 	if session.status.State == pb.BuildState_BUILD_STATE_QUEUED {
 		announce(fmt.Sprintf("Build %s is %s. It starts when another ends.", client.FormatBuildID(session.GetBuild()), session.status.WaitingReason))
 	}
-	if err := session.openStream(ctx, handle); err != nil {
+	if err := session.startStream(ctx, session.GetBuild(), handle).waitUntilAttached(ctx); err != nil {
 		session.AbandonBuild(ctx)
 		return nil, err
 	}
@@ -101,23 +102,31 @@ func (s *Session) submitProgram(ctx context.Context, submission client.Submissio
 func AttachToBuild(ctx context.Context, pool Pool, build ids.Build, handle func(Event)) (*Session, error) {
 	getProgram := sync.OnceValues(func() (*pb.Program, error) { return fetchProgram(ctx, pool, build) })
 	go getProgram() //nolint:errcheck // The later call has the result.
+	// The stream opens in the same round trip. The coordinator refuses it for a build that has ended.
+	session := &Session{pool: pool, id: rand.Text()}
+	pool.SetCleanup(client.Cleanup{Detach: &pb.DetachRequest{Build: build, Session: session.id}})
+	stream := session.startStream(ctx, build, handle)
 	status, err := pool.GetBuild(ctx, build)
-	if err != nil {
+	if err == nil && status.End == nil {
+		session.program, err = getProgram()
+	}
+	session.status = cmp.Or(status, &pb.BuildStatus{Build: build})
+	if err != nil && (ctx.Err() != nil || stream.hasAnswer.Load()) {
+		session.AbandonBuild(ctx)
 		return nil, err
 	}
-	if status.End != nil {
+	if err != nil || status.End != nil {
+		session.Close()
+		if pool.SetCleanup(client.Cleanup{}); err != nil {
+			return nil, err
+		}
 		stop, err := openFailureCut(ctx, pool, status)
 		if err != nil {
 			return nil, err
 		}
 		return newDumpSession(stop, handle), nil
 	}
-	session := &Session{pool: pool, id: rand.Text(), status: status}
-	if session.program, err = getProgram(); err != nil {
-		return nil, err
-	}
-	pool.SetCleanup(client.Cleanup{Detach: &pb.DetachRequest{Build: build, Session: session.id}})
-	if err := session.openStream(ctx, handle); err != nil {
+	if err := stream.waitUntilAttached(ctx); err != nil {
 		if ctx.Err() != nil {
 			session.AbandonBuild(ctx)
 		}
