@@ -40,6 +40,8 @@ func (app *application) runNinjaBuild(ctx context.Context, flags *ninjaFlags) (n
 	executor := remotecompile.NewExecutor(options, remotecompile.Config{
 		Config: config, RemotePatterns: flags.remotePatterns, IgnoresCache: flags.ignoresCache, CapturesConsole: flags.isBackgroundCopy,
 		DownloadsTargetsOnly: flags.downloadsTargetsOnly, LogsOutput: true, Exclusions: exclusions,
+		// These two print the id of a build.
+		CanSkipPool: !flags.isBackgroundCopy && !app.json,
 	})
 	summary, err := ninjabuild.RunBuild(ctx, options, executor)
 	link.stopWatching()

@@ -89,6 +89,13 @@ func testCompilation(t *testing.T, cluster *harness.Cluster) {
 	require.Contains(t, p.requireRuns(map[string]string{"obj/main.o": "client", "app": "client", "result": "client"}), "a small rebuild")
 	require.Equal(t, "12", p.readFile("out/result"))
 	p.requireNoWork()
+
+	// Without the script of result, a small rebuild needs no pool, so it does not read the client configuration.
+	p.writeFile("include/a.h", "#define A 3\n")
+	p.writeFile("invalid.json", "{")
+	p.runNinja("app", "--config", p.getPath("invalid.json")).RequireSuccess(t)
+	p.requireRuns(map[string]string{"result": "client"})
+	require.Equal(t, "13", p.readFile("out/result"))
 }
 
 func testFailureOnThePoolOnly(t *testing.T, cluster *harness.Cluster) {

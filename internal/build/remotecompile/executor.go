@@ -7,6 +7,7 @@ package remotecompile
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -27,7 +28,9 @@ type Config struct {
 	// RemotePatterns adds to the patterns in the project's files.
 	RemotePatterns []string
 	// IsLocalOnly keeps all commands on the client.
-	IsLocalOnly  bool
+	IsLocalOnly bool
+	// CanSkipPool lets a small rebuild of known tools run without a build on the pool.
+	CanSkipPool  bool
 	IgnoresCache bool
 	// DownloadsTargetsOnly leaves on the pool the outputs that neither the user nor a command on the client needs. It saves their
 	// download, but they stay out of date, and status lines come only at the end. It suits a build directory that is used once, as
@@ -45,7 +48,7 @@ type Executor struct {
 	ninjabuild.Executor
 	config       Config
 	failureLimit int
-	// local runs the regeneration of the manifest, and whatever is left after the loss of the pool.
+	// local runs the regeneration of the manifest, a plan that skips the pool, and whatever is left after the loss of the pool.
 	local *ninjabuild.LocalExecutor
 	// build is nil until the plan of the targets has begun on the pool.
 	build *ninjaBuild
@@ -59,16 +62,23 @@ func NewExecutor(options ninjabuild.Options, config Config) *Executor {
 	return &Executor{config: config, failureLimit: options.FailureLimit, local: local}
 }
 
-// BeginPlan submits a build, unless plan only regenerates the manifest.
+// BeginPlan submits a build, unless plan only regenerates the manifest, or has no use for the pool.
 func (e *Executor) BeginPlan(ctx context.Context, plan *ninjabuild.Plan) error {
 	if err := e.local.BeginPlan(ctx, plan); err != nil || plan.IsRegeneration {
 		e.Executor = e.local
 		return err
 	}
+	prefersClient := len(e.config.Labels) == 0 && isSmallRebuild(plan)
+	if prefersClient && e.config.CanSkipPool && repeatsOnlyKnownTools(plan) {
+		if e.Executor = e.local; e.config.Explains {
+			fmt.Fprintln(e.config.Notices, "allstop explain: all edges run on this machine, because a small rebuild ends sooner here, and needs no pool")
+		}
+		return nil
+	}
 	b := &ninjaBuild{
 		Session: poolsession.New(e.config.Config, plan.Directory), options: e.config, local: e.local, plan: plan, targets: newTargetTable(plan),
 		stragglers: newStragglers(), statistics: newStatistics(), failures: newFailureCounter(e.failureLimit), ruleHistory: ruleHistory{},
-		shortChains: newShortChains(), prefersClient: len(e.config.Labels) == 0 && isSmallRebuild(plan), runs: map[*ninjabuild.Job]*jobRun{},
+		shortChains: newShortChains(), prefersClient: prefersClient, runs: map[*ninjabuild.Job]*jobRun{},
 		roots: e.config.Exclusions.roots,
 	}
 	if err := b.BeginPlan(ctx, plan); err != nil {

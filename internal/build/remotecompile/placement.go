@@ -3,8 +3,10 @@ package remotecompile
 import (
 	"os"
 	"runtime"
+	"slices"
 	"time"
 
+	"allstop/internal/build/commandclassifier"
 	"allstop/internal/build/ninjabuild"
 	"allstop/internal/language/ninja"
 )
@@ -27,6 +29,24 @@ func isSmallRebuild(plan *ninjabuild.Plan) bool {
 		}
 	}
 	return total/time.Duration(runtime.GOMAXPROCS(0)) <= criticalPath+remoteDelay
+}
+
+// repeatsOnlyKnownTools reports whether each command of plan has run before, and consists of compilers, linkers and archivers. Any other
+// program may be the user's own, whose hang or crash a debugger can show only in a build on the pool.
+func repeatsOnlyKnownTools(plan *ninjabuild.Plan) bool {
+	// Without patterns there is no error, and a --remote program counts as a script.
+	classifier, _ := commandclassifier.NewClassifier(commandclassifier.Config{Directory: plan.Directory, Environment: plan.Environment})
+	return !slices.ContainsFunc(plan.Edges, func(edge *ninjabuild.PlannedEdge) bool {
+		if !edge.HasCommand {
+			return false
+		}
+		// A dyndep file can add any edge to the plan.
+		if !edge.HasOutputs || !edge.HasHistory || edge.Dyndep != nil || edge.UsesConsole() || edge.HasVariable("generator") {
+			return true
+		}
+		role, _ := classifier.FindRole(edge.GetVariable("command"))
+		return role == commandclassifier.RoleScript
+	})
 }
 
 // ruleHistory counts, for each rule, the understood commands since its last other one. It belongs to the engine's goroutine.
