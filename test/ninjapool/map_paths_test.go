@@ -42,8 +42,9 @@ func TestMappedPathsShareCompilationsAndKeepSources(t *testing.T) {
 			t.Parallel()
 			harness.SkipWithoutPrograms(t, compiler, "gdb", "ninja")
 			first, second := newMappedProject(t, cluster, compiler, "ci"), newMappedProject(t, cluster, compiler, "longer-name")
-			first.requireRuns(map[string]string{"main.o": "node"}, "main.o")
-			first.requireRuns(map[string]string{"main.o": "node"}, "main.o", "--map-paths", "--label", "os=linux")
+			const advice = "--map-paths would let other checkouts reuse 1 compilation"
+			require.Contains(t, first.requireRuns(map[string]string{"main.o": "node"}, "main.o"), advice)
+			require.NotContains(t, first.requireRuns(map[string]string{"main.o": "node"}, "main.o", "--map-paths", "--label", "os=linux"), advice)
 			second.requireRuns(map[string]string{"main.o": "cache"}, "main.o", "--map-paths")
 			require.Contains(t, second.runNinja("main.o", "--map-paths").RequireSuccess(t), "no work to do")
 

@@ -547,6 +547,8 @@ type FileHints struct {
 	Invalidations *Invalidations `protobuf:"bytes,4,opt,name=invalidations" json:"invalidations,omitempty"`
 	// The disjoint directories of the project, which may differ between the users of one cache entry.
 	Roots []string `protobuf:"bytes,5,rep,name=roots" json:"roots,omitempty"`
+	// Where a name in debug information starts if it begins with ../.
+	BuildDirectory string `protobuf:"bytes,45,opt,name=build_directory,json=buildDirectory" json:"build_directory,omitempty"`
 	// The next four are as in userfiles.JobConfig.
 	Depfile          string   `protobuf:"bytes,6,opt,name=depfile" json:"depfile,omitempty"`
 	UsesFileTimes    bool     `protobuf:"varint,7,opt,name=uses_file_times,json=usesFileTimes" json:"uses_file_times,omitempty"`
@@ -632,6 +634,13 @@ func (x *FileHints) GetRoots() []string {
 		return x.Roots
 	}
 	return nil
+}
+
+func (x *FileHints) GetBuildDirectory() string {
+	if x != nil {
+		return x.BuildDirectory
+	}
+	return ""
 }
 
 func (x *FileHints) GetDepfile() string {
@@ -1534,8 +1543,10 @@ type FileReport struct {
 	// The result's stdout has this many bytes of the command's stdout, and then its stderr, unless the two were merged.
 	StdoutSize       uint32 `protobuf:"varint,30,opt,name=stdout_size,json=stdoutSize" json:"stdout_size,omitempty"`
 	HasLeftProcesses bool   `protobuf:"varint,31,opt,name=has_left_processes,json=hasLeftProcesses" json:"has_left_processes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set if a compilation without a prefix map has written a root into its object code, so that no other checkout can use the result.
+	NeedsPrefixMap bool `protobuf:"varint,45,opt,name=needs_prefix_map,json=needsPrefixMap" json:"needs_prefix_map,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FileReport) Reset() {
@@ -1634,6 +1645,13 @@ func (x *FileReport) GetStdoutSize() uint32 {
 func (x *FileReport) GetHasLeftProcesses() bool {
 	if x != nil {
 		return x.HasLeftProcesses
+	}
+	return false
+}
+
+func (x *FileReport) GetNeedsPrefixMap() bool {
+	if x != nil {
+		return x.NeedsPrefixMap
 	}
 	return false
 }
@@ -1838,13 +1856,14 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x06hashes\x18\x02 \x03(\aR\x06hashes\"H\n" +
 	"\rInvalidations\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12!\n" +
-	"\frecent_paths\x18\x02 \x03(\tR\vrecentPaths\"\x96\x05\n" +
+	"\frecent_paths\x18\x02 \x03(\tR\vrecentPaths\"\xbf\x05\n" +
 	"\tFileHints\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05umask\x18\x02 \x01(\rR\x05umask\x12*\n" +
 	"\x05facts\x18\x03 \x03(\v2\x14.allstop.v1.FileFactR\x05facts\x12?\n" +
 	"\rinvalidations\x18\x04 \x01(\v2\x19.allstop.v1.InvalidationsR\rinvalidations\x12\x14\n" +
-	"\x05roots\x18\x05 \x03(\tR\x05roots\x12\x18\n" +
+	"\x05roots\x18\x05 \x03(\tR\x05roots\x12'\n" +
+	"\x0fbuild_directory\x18- \x01(\tR\x0ebuildDirectory\x12\x18\n" +
 	"\adepfile\x18\x06 \x01(\tR\adepfile\x12&\n" +
 	"\x0fuses_file_times\x18\a \x01(\bR\rusesFileTimes\x12%\n" +
 	"\x0eis_relocatable\x18\b \x01(\bR\risRelocatable\x12+\n" +
@@ -1933,7 +1952,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\aanswers\x18\x01 \x03(\fR\aanswers\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12\x1d\n" +
 	"\n" +
-	"log_length\x18\x03 \x01(\rR\tlogLength\"\x85\x03\n" +
+	"log_length\x18\x03 \x01(\rR\tlogLength\"\xaf\x03\n" +
 	"\n" +
 	"FileReport\x12'\n" +
 	"\x0ffallback_reason\x18\x01 \x01(\tR\x0efallbackReason\x12\x1b\n" +
@@ -1947,7 +1966,8 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\fused_network\x18\x15 \x01(\bR\vusedNetwork\x12\x1f\n" +
 	"\vstdout_size\x18\x1e \x01(\rR\n" +
 	"stdoutSize\x12,\n" +
-	"\x12has_left_processes\x18\x1f \x01(\bR\x10hasLeftProcesses\"\x99\x01\n" +
+	"\x12has_left_processes\x18\x1f \x01(\bR\x10hasLeftProcesses\x12(\n" +
+	"\x10needs_prefix_map\x18- \x01(\bR\x0eneedsPrefixMap\"\x99\x01\n" +
 	"\tFileState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12,\n" +

@@ -355,6 +355,15 @@ func (m *FileHints) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if len(m.BuildDirectory) > 0 {
+		i -= len(m.BuildDirectory)
+		copy(dAtA[i:], m.BuildDirectory)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BuildDirectory)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.TestOptions != nil {
 		size, err := m.TestOptions.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1252,6 +1261,18 @@ func (m *FileReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsPrefixMap {
+		i--
+		if m.NeedsPrefixMap {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.HasLeftProcesses {
 		i--
 		if m.HasLeftProcesses {
@@ -1708,6 +1729,10 @@ func (m *FileHints) SizeVT() (n int) {
 		l = m.TestOptions.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.BuildDirectory)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.IsAction {
 		n += 3
 	}
@@ -2055,6 +2080,9 @@ func (m *FileReport) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StdoutSize))
 	}
 	if m.HasLeftProcesses {
+		n += 3
+	}
+	if m.NeedsPrefixMap {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3366,6 +3394,38 @@ func (m *FileHints) UnmarshalVT(dAtA []byte) error {
 			if err := m.TestOptions.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 45:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BuildDirectory", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BuildDirectory = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
@@ -5588,6 +5648,26 @@ func (m *FileReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLeftProcesses = bool(v != 0)
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsPrefixMap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsPrefixMap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

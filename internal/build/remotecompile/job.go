@@ -42,6 +42,8 @@ type jobRun struct {
 	queue      ninjabuild.Queue
 	command    commandclassifier.Command
 	isReleased bool
+	// needsPrefixMap is that of the last run on a node.
+	needsPrefixMap bool
 	// localRest is the end of the job's command that runs on the client, if command is only its start.
 	localRest string
 	// localReason says why the command runs on the client, once that is so. isLocalByChoice is set if it could run on the pool.

@@ -158,7 +158,7 @@ func (r *jobRun) runSuccessfully(ctx context.Context, run *poolsession.NodeRun) 
 		return nil, nil, err
 	}
 	result := &ninjabuild.Result{Output: []byte(call.GetText("stdout")), IsRemote: true, IsCached: call.GetField("cached") == starlark.True, Duration: call.GetDuration()}
-	r.node, r.endTime = call.Node, r.Clock.ReadTime()
+	r.node, r.endTime, r.needsPrefixMap = call.Node, r.Clock.ReadTime(), verification.NeedsPrefixMap
 	r.Capacity.RecordRun(result.IsCached)
 	r.build.shortChains.addRun(r.planned, result)
 	r.build.stragglers.addSample(r.job.Edge.Rule, result.Duration)

@@ -18,6 +18,8 @@ type Summary struct {
 	Counts
 	// LocalPrograms has the programs of the commands that could not run on the pool, the one with the longest time first.
 	LocalPrograms []LocalProgram
+	// Unmapped sums up the compilations whose results other checkouts could use with --map-paths.
+	Unmapped EdgeTotal
 	// CriticalPath is the chain of edges whose commands ran longest.
 	CriticalPath []trace.Command
 }
@@ -25,11 +27,16 @@ type Summary struct {
 // Counts divides the edges that have run.
 type Counts struct{ Remote, Cached, Local int }
 
-// LocalProgram sums up the local commands of one program.
-type LocalProgram struct {
-	Name      string
+// EdgeTotal is a number of edges, and the time of their commands.
+type EdgeTotal struct {
 	EdgeCount int
 	Duration  time.Duration
+}
+
+// LocalProgram sums up the local commands of one program.
+type LocalProgram struct {
+	Name string
+	EdgeTotal
 	// Patterns would move those commands to the pool. If it is empty, Reason is why the first could not run there.
 	Patterns []string
 	Reason   string
@@ -39,6 +46,7 @@ type LocalProgram struct {
 type statistics struct {
 	mutex    sync.Mutex
 	counts   Counts
+	unmapped EdgeTotal
 	programs map[string]*LocalProgram
 	commands map[*ninja.Edge]trace.Command
 }
@@ -66,7 +74,9 @@ func (s *statistics) addResult(r *jobRun, result *ninjabuild.Result) {
 	case result.IsCached:
 		s.counts.Cached++
 	case result.IsRemote:
-		s.counts.Remote++
+		if s.counts.Remote++; r.needsPrefixMap {
+			s.unmapped = EdgeTotal{s.unmapped.EdgeCount + 1, s.unmapped.Duration + result.Duration}
+		}
 	default:
 		s.counts.Local++
 	}
@@ -89,7 +99,7 @@ func (s *statistics) addResult(r *jobRun, result *ninjabuild.Result) {
 func (s *statistics) summarizePlan(plan *ninjabuild.Plan) Summary {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	summary := Summary{Counts: s.counts, CriticalPath: s.findCriticalPath(plan)}
+	summary := Summary{Counts: s.counts, Unmapped: s.unmapped, CriticalPath: s.findCriticalPath(plan)}
 	for program := range maps.Values(s.programs) {
 		summary.LocalPrograms = append(summary.LocalPrograms, *program)
 	}

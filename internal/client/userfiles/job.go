@@ -108,7 +108,7 @@ func (j *Job) EncodeHints() ([]byte, error) {
 	j.outputTimeNs, j.startNs, j.startTime = readFileClock()-1, time.Now().UnixNano(), readClock()
 	s.config.Exclusions.Refresh()
 	hints := &pb.FileHints{
-		Platform: runtime.GOOS + "/" + runtime.GOARCH, Umask: s.umask, Roots: s.roots,
+		Platform: runtime.GOOS + "/" + runtime.GOARCH, Umask: s.umask, Roots: s.roots, BuildDirectory: strings.ToValidUTF8(s.buildDirectory, ""),
 		UsesFileTimes: config.UsesFileTimes, IsRelocatable: config.IsRelocatable, PreprocessorArgv: config.PreprocessorArgv,
 		IsTest: config.IsTest, IsAction: config.IsAction, TestOptions: config.TestOptions, IsLookupOnly: config.IsLookupOnly, HasClientSlot: config.HasClientSlot,
 	}
@@ -199,9 +199,9 @@ type Verification struct {
 	UsedPaths, UsedDirectories, MissedPaths []string
 	// Listings are the facts of the directories that it listed.
 	Listings []*pb.FileFact
-	// The next four are as in pb.FileReport.
-	IsSignaled, UsedNetwork, HasLeftProcesses bool
-	StdoutSize                                int
+	// The next five are as in pb.FileReport.
+	IsSignaled, UsedNetwork, HasLeftProcesses, NeedsPrefixMap bool
+	StdoutSize                                                int
 
 	server *Server
 	// factIDs is sorted.
@@ -246,7 +246,7 @@ func (j *Job) VerifyReport(encoded []byte) (*Verification, error) {
 		}
 	}
 	v.Time, v.IsSignaled, v.UsedNetwork = time.Unix(0, j.outputTimeNs), report.IsSignaled, report.UsedNetwork
-	v.HasLeftProcesses, v.StdoutSize = report.HasLeftProcesses, int(report.StdoutSize)
+	v.HasLeftProcesses, v.NeedsPrefixMap, v.StdoutSize = report.HasLeftProcesses, report.NeedsPrefixMap, int(report.StdoutSize)
 	v.server, v.factIDs = j.server, report.FactIds
 	slices.Sort(v.factIDs)
 	return v, nil

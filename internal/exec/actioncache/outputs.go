@@ -38,6 +38,8 @@ var (
 // Outputs are the changes of one run on a user's files.
 type Outputs struct {
 	Changes []*pb.FileFact
+	// NeedsPrefixMap is as in pb.FileReport.
+	NeedsPrefixMap bool
 	// secrets holds that of each file, by its path.
 	secrets map[string]userfilecache.Secret
 	// mayDependOnRoots is set if a file other than the depfile names a root, or could hide one.
@@ -99,9 +101,19 @@ func (a *SharedAction) inspectOutput(outputs *Outputs, content *io.SectionReader
 		if isThinArchive(content) {
 			texts = append(texts, "../")
 		}
-		outputs.mayDependOnRoots, err = fileview.ContainsText(content, texts)
+		if outputs.mayDependOnRoots, err = fileview.ContainsText(content, texts); outputs.mayDependOnRoots {
+			outputs.NeedsPrefixMap, err = a.needsPrefixMap(content)
+		}
 	}
 	return err
+}
+
+// needsPrefixMap reports whether object names a root, and no flag ties the compilation to its directory.
+func (a *SharedAction) needsPrefixMap(object *io.SectionReader) (bool, error) {
+	if !a.isCompilation() || a.relocation.HasPrefixMap() || listRelocatableWords(a.request.Argv) == nil {
+		return false, nil
+	}
+	return fileview.ContainsText(io.NewSectionReader(object, 0, object.Size()), a.relocation.GetRoots())
 }
 
 func isThinArchive(content io.ReaderAt) bool {

@@ -62,6 +62,9 @@ func (r Relocation) MarkCommand(text string) string {
 	}))
 }
 
+// HasPrefixMap reports whether the command has any prefix map.
+func (r Relocation) HasPrefixMap() bool { return r.hasPrefixMap }
+
 // ListMapTexts returns, for each mapped prefix, a substring that an output contains if it records the compiler's flags.
 func (r Relocation) ListMapTexts() (texts []string) {
 	for _, prefix := range r.mappedPrefixes {

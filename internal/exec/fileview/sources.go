@@ -68,7 +68,7 @@ func (s *Session) OpenProjectFile(ctx context.Context, name string) *os.File {
 	return file
 }
 
-// findSource first tries name itself. A prefix map replaces the leading components of a path, so it
+// findSource first tries name itself, from the build directory if it begins with ../. A prefix map replaces the leading components of a path, so it
 // then tries each suffix of name below each root, the longest suffix first. It returns nil if two roots have different files there.
 func (u *UserFiles) findSource(ctx context.Context, name string) (found *pb.FileFact) {
 	session := u.newSession(ctx)
@@ -81,6 +81,8 @@ func (u *UserFiles) findSource(ctx context.Context, name string) (found *pb.File
 	}
 	if path.IsAbs(name) {
 		found = findFile(name)
+	} else if strings.HasPrefix(name, "../") {
+		found = findFile(path.Join(u.Hints.BuildDirectory, name))
 	}
 	for suffix := path.Clean("/" + name)[1:]; suffix != "" && found == nil; _, suffix, _ = strings.Cut(suffix, "/") {
 		for _, root := range u.Hints.Roots {

@@ -64,7 +64,7 @@ func (e *Executor) runOnUserFiles(ctx context.Context, job *Job) (*pb.CommandRes
 		}
 		report.FallbackReason = err.Error()
 	} else if report.IsSignaled = run.isSignaled; run.outputs != nil && (result.ExitCode == 0 || run.reportsChangesOfFailure()) {
-		report.Changes = run.outputs.Changes
+		report.Changes, report.NeedsPrefixMap = run.outputs.Changes, run.outputs.NeedsPrefixMap
 	}
 	report.HasLeftProcesses, report.StdoutSize = run.hasLeftProcesses, uint32(len(result.Stdout))
 	result.Stdout, result.Stderr, result.Report = append(result.Stdout, result.Stderr...), nil, userfilecache.EncodeMessage(report)
