@@ -59,6 +59,10 @@ func (app *application) printNinjaSummary(status *pb.BuildStatus, summary remote
 	id := client.FormatBuildID(status.Build)
 	if status.State == pb.BuildState_BUILD_STATE_SUCCEEDED {
 		fmt.Fprint(app.Stderr, describeCriticalPath(id, summary.CriticalPath, true), describeLocalPrograms(id, summary.LocalPrograms))
+		if unmapped := summary.Unmapped; unmapped.EdgeCount > 0 {
+			fmt.Fprintf(app.Stderr, "%s: --map-paths would let other checkouts reuse %s, which took %s\n", id,
+				debugger.FormatCount(unmapped.EdgeCount, "compilation"), formatDuration(unmapped.Duration))
+		}
 	}
 	fmt.Fprintf(app.Stderr, "%s: %s after %s: %s on the pool, %s, %s on this machine\n", id, client.FormatBuildState(status.State),
 		formatDuration(getBuildDuration(status, time.Now())), debugger.FormatCount(summary.Remote, "edge"),

@@ -51,5 +51,5 @@ func TestFrameShowsTheSourceBesideTheBuildDirectory(t *testing.T) {
 	})
 	command := harness.BorrowCluster(t).NewCommand("debug", filepath.Join(directory, "out/build.ninja"))
 	command.Env = append(command.Environ(), "ALLSTOP_MAP_PATHS=1")
-	harness.RequireInOrder(t, debugInTerminal(t, command, "break main\nrun\ncontinue\n"), "return scale(0);", "succeeded")
+	harness.RequireInOrder(t, debugInTerminal(t, command, "break "+filepath.Join(directory, "src/main.c")+":3\nrun\ncontinue\n"), "return scale(0);", "succeeded")
 }
