@@ -1,7 +1,9 @@
 package breakpoints
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -17,8 +19,8 @@ type mappedFile struct{ fileID, path string }
 
 // module is one content of an executable or a library.
 type module struct {
-	// key is zero if the file could not be opened.
-	key contentKey
+	// key identifies the content in all commands. It is nil if the file could not be opened.
+	key any
 	// version is the one whose breakpoints the sites have.
 	version    *version
 	isLocating bool
@@ -88,10 +90,27 @@ func (c moduleCache) findModule(tid int, mapped mappedFile) *module {
 	}
 	key := contentKey{mapped.fileID, status.Size, status.Ctim}
 	if c.byContent[key] == nil {
-		c.byContent[key] = &module{key: key, sites: map[uint64]*site{}}
+		c.byContent[key] = &module{key: identifyContent(file, key), sites: map[uint64]*site{}}
 	}
 	c.byFileID[mapped.fileID] = c.byContent[key]
 	return c.byContent[key]
+}
+
+// buildKey identifies a file that has a build id, as the locator does.
+type buildKey struct {
+	size          int64
+	firstPageHash [sha256.Size]byte
+}
+
+// identifyContent prefers a buildKey to key, which differs in the sandbox of each command.
+func identifyContent(file *os.File, key contentKey) any {
+	// These are the type and the name of the note with the build id, which linkers put after the program headers.
+	const noteHeader, maxIDSize = "\x03\x00\x00\x00GNU\x00", 64
+	var page [4096]byte
+	if _, err := file.ReadAt(page[:], 0); err != nil || !bytes.Contains(page[:len(page)-maxIDSize], []byte(noteHeader)) {
+		return key
+	}
+	return buildKey{key.size, sha256.Sum256(page[:])}
 }
 
 // locateSites reports whether m has the sites of current. Otherwise it asks the locator for them, in the background.
@@ -129,7 +148,7 @@ func (f *Follower) locateSites(m *module, tid int, mapped mappedFile, current *v
 			return lists
 		}
 		if lists == nil {
-			if lists = runQueries(); lists != nil && m.key != (contentKey{}) {
+			if lists = runQueries(); lists != nil && m.key != nil {
 				current.addSiteLists(m.key, lists)
 			}
 		}
