@@ -159,15 +159,15 @@ func (s *Store) linkCachedFile(ctx context.Context, request fileRequest, created
 // isIntact reports whether file, which has a hard link at path, matches its checksum. Each build reads a file only once for that.
 func (s *Store) isIntact(file *cachedFile, path string) bool {
 	if _, isVerified := s.intactFiles.Load(file); !isVerified {
-		file.verifyContent(path)
+		s.verifyContent(file, path)
 		s.intactFiles.Store(file, nil)
 	}
 	return !file.isDamaged.Load()
 }
 
-// verifyContent sets isDamaged unless the hard link at path matches the checksum.
-func (f *cachedFile) verifyContent(path string) {
-	if checksum, err := computeChecksum(path); err != nil || checksum != f.checksum {
+// verifyContent sets f.isDamaged unless the hard link or copy at path matches the checksum.
+func (s *Service) verifyContent(f *cachedFile, path string) {
+	if !s.residentFiles.matchesChecksum(path, f.key.size, f.checksum) {
 		f.isDamaged.Store(true)
 	}
 }
@@ -181,7 +181,7 @@ func (s *Session) verifyInputs() (err error) {
 		if !e.hasContent || e.layerNode == nil || e.layerNode.file == nil || s.layer == nil {
 			continue
 		}
-		if e.layerNode.file.verifyContent(e.diskPath); e.layerNode.file.isDamaged.Load() {
+		if s.store.verifyContent(e.layerNode.file, e.diskPath); e.layerNode.file.isDamaged.Load() {
 			err = &InputError{Path: e.path, cause: ErrDamagedInput}
 		}
 	}
@@ -196,8 +196,12 @@ func computeChecksum(path string) (uint32, error) {
 		return 0, err
 	}
 	defer file.Close()
+	return readChecksum(file)
+}
+
+func readChecksum(file *os.File) (uint32, error) {
 	hash := crc32.New(getChecksumTable())
-	_, err = userfilecache.Hasher{Hash: hash}.AddContent(file)
+	_, err := userfilecache.Hasher{Hash: hash}.AddContent(file)
 	return hash.Sum32(), err
 }
 

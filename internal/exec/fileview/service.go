@@ -35,6 +35,7 @@ type Service struct {
 	// hostAttributes caches describeAttributes.
 	hostAttributes filestamp.Cache[string]
 	files          fileCache
+	residentFiles  residentFiles
 	layers         layerPool
 	lastPathNumber atomic.Uint64
 }
@@ -63,4 +64,5 @@ func (s *Service) newPath(kind string) string {
 func (s *Service) ReclaimSpace() {
 	s.files.removeFiles()
 	s.layers.removeLayers()
+	s.residentFiles.unmapFiles()
 }

@@ -97,6 +97,7 @@ func (s *Store) Close() {
 	s.facts.Close()
 	s.trees.Clear()
 	s.intactFiles.Clear()
+	s.residentFiles.unmapFiles()
 	s.packs.removePacks()
 }
 
