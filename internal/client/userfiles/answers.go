@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"allstop/internal/base/filestamp"
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/userfilecache"
 )
@@ -234,7 +235,10 @@ func (a *answer) listSiblings(node *pathNode) (siblings []*pathNode) {
 			}
 		}
 	}
-	return siblings
+	// To observe a file is to hash it, and libc.so.6 has neighbors of 100 MB.
+	return slices.DeleteFunc(siblings, func(sibling *pathNode) bool {
+		return sibling != node && filestamp.ReadStamp(sibling.path).Size > maxSiblingSize
+	})
 }
 
 // ungroupedExtensions are those of files whose neighbors say little about what a command needs next.
