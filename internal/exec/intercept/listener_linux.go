@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"allstop/internal/exec/command/kernel"
 )
 
 // notification is struct seccomp_notif.
@@ -54,6 +57,8 @@ func ContinueCalls(listener *os.File) error {
 // notificationHandler is the type of Server.handleNotification.
 type notificationHandler func(c call, isWaiting func() bool) (result int64, hasResult bool, err error)
 
+var receiptReportsEnd = sync.OnceValue(func() bool { return kernel.HasVersion(6, 11) })
+
 // serveCalls accepts a nil stop, whose descriptor -1 poll ignores.
 func serveCalls(listener, stop *os.File, handle notificationHandler) error {
 	connection := &listenerConnection{descriptor: listener.Fd()}
@@ -62,12 +67,15 @@ func serveCalls(listener, stop *os.File, handle notificationHandler) error {
 	}
 	// Since Linux 6.6, this flag makes the kernel switch directly between the calling thread and this one, on the same CPU.
 	_ = unix.IoctlSetInt(int(connection.descriptor), unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
-	// Before Linux 6.11, only poll reports the end of the last thread.
+	// Before Linux 6.11, only poll reports the end of the last thread. Since then, the receipt fails with ENOENT.
+	needsPoll := stop != nil || !receiptReportsEnd()
 	events := []unix.PollFd{{Fd: int32(connection.descriptor), Events: unix.POLLIN}, {Fd: int32(stop.Fd())}}
 	for (events[0].Revents|events[1].Revents)&unix.POLLHUP == 0 {
 		_, err := unix.Poll(events, -1)
 		if err == nil && events[0].Revents&unix.POLLIN != 0 {
-			err = connection.serveNotification(handle, isWaiting)
+			for err = connection.serveNotification(handle, isWaiting); err == nil && !needsPoll; {
+				err = connection.serveNotification(handle, isWaiting)
+			}
 		}
 		// ENOENT means that a signal has interrupted the call.
 		if err != nil && !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.ENOENT) {
@@ -77,7 +85,7 @@ func serveCalls(listener, stop *os.File, handle notificationHandler) error {
 	return nil
 }
 
-// sendRequest performs an ioctl that does not block, and retries it after EINTR.
+// sendRequest performs an ioctl, and retries it after EINTR.
 func (l *listenerConnection) sendRequest(request uintptr, argument unsafe.Pointer) error {
 	for {
 		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, l.descriptor, request, uintptr(argument)); errno == 0 {
