@@ -126,6 +126,9 @@ func listCorePaths(ctx context.Context, root *os.Root, directory string, isRecur
 }
 
 func (p *linuxPlatform) moveCoreFiles(c *Command, outputs []string) error {
+	if tree, _ := c.tree.(*supervisedTree); tree != nil && tree.crashes != nil && !tree.crashes.MayHaveCrashed() {
+		return nil
+	}
 	parent, directories := string(c.directory), []string(nil)
 	for _, output := range outputs {
 		if info, err := os.Lstat(filepath.Join(c.GetDirectory(), output)); err == nil && info.IsDir() {

@@ -45,6 +45,8 @@ type CrashRecorder struct {
 	explainsExit map[int]bool
 	// shown is nil unless a call of HandleHit is in progress.
 	shown atomic.Pointer[crash]
+	// mayHaveCrashed is the result of MayHaveCrashed.
+	mayHaveCrashed atomic.Bool
 
 	// mutex is held while a crash is shown or saved.
 	mutex sync.Mutex
@@ -92,6 +94,7 @@ func (r *CrashRecorder) HandleSignal(stop tracing.Stop) (isHeld bool) {
 	if r == nil || !IsCrashSignal(signal) {
 		return false
 	}
+	r.mayHaveCrashed.Store(true)
 	status := kernel.ReadThreadStatus(stop.TID)
 	return status != nil && !kernel.HasSignal(status, "SigIgn:", signal) && !kernel.HasSignal(status, "SigCgt:", signal) &&
 		r.beginCrash(&crash{tid: stop.TID, signal: signal, exitCode: supervisor.SignalExitBase + int(signal)}, status)
@@ -276,11 +279,17 @@ func (r *CrashRecorder) ListCrashes() ([]SavedProcess, error) {
 
 // RecordFailure does nothing if r is nil. It does not wait for a crash that is being shown.
 func (r *CrashRecorder) RecordFailure(err error) {
-	if r != nil && r.mutex.TryLock() {
+	if r == nil {
+		return
+	}
+	if r.mayHaveCrashed.Store(true); r.mutex.TryLock() {
 		defer r.mutex.Unlock()
 		r.failure = err
 	}
 }
+
+// MayHaveCrashed is false if all processes have been watched, and none has received a signal that dumps core.
+func (r *CrashRecorder) MayHaveCrashed() bool { return r.mayHaveCrashed.Load() }
 
 // AbandonCrashes must accompany a kill, since SIGKILL does not end a process that is held at its exit. r may be nil.
 func (r *CrashRecorder) AbandonCrashes() {
