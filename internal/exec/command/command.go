@@ -449,6 +449,10 @@ func (c *Command) releaseDirectory() {
 	if c.process.HandleClose != nil {
 		c.process.HandleClose()
 	}
+	// The files of a volume end with its last mount, which only a surviving process could keep.
+	if c.volume != nil && c.GetExit().Survivors == "" {
+		return
+	}
 	if err := removal.RemoveTree(string(c.directory)); err != nil {
 		slog.Warn("cannot remove the directory of a command", "group", c.group.name, "error", err)
 	}

@@ -105,7 +105,7 @@ type fileRequest struct {
 // provideFile creates the requested file unless it is cached. Concurrent calls of one build for one key create it once.
 // The node's slot is not locked meanwhile, because the content may come from a suspended client.
 func (s *Store) provideFile(ctx context.Context, request fileRequest) (*cachedFile, error) {
-	if s.files.size.Load() > s.capacity || s.files.fileCount.Load() > maxCachedFileCount {
+	if s.files.size.Load()+s.layers.keptCopySize.Load() > s.capacity || s.files.fileCount.Load() > maxCachedFileCount {
 		// Evicting a single file would free nothing while idle layers have hard links to it.
 		s.ReclaimSpace()
 	}

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"allstop/internal/base/filestamp"
@@ -44,6 +45,8 @@ type layer struct {
 	top        *layerNode
 	nodeCount  int
 	generation int
+	// keptCopySize is at least the sum of those of the nodes.
+	keptCopySize int64
 }
 
 // layerNode mirrors a path of a layer.
@@ -54,6 +57,8 @@ type layerNode struct {
 	fact     *pb.FileFact
 	file     *cachedFile
 	children map[string]*layerNode
+	// keptCopySize is 0 unless diskPath is a copy of file that outlasts its session.
+	keptCopySize int64
 }
 
 // layerPool holds the layers that no command is using. The zero value is ready for concurrent use.
@@ -63,6 +68,18 @@ type layerPool struct {
 	idleLayers []*layer
 	// generation counts the calls of removeLayers.
 	generation int
+	// keptCopySize is the sum of those of all layers, idle or not.
+	keptCopySize atomic.Int64
+}
+
+func (p *layerPool) addKeptCopySize(l *layer, size int64) {
+	l.keptCopySize += size
+	p.keptCopySize.Add(size)
+}
+
+func (p *layerPool) removeLayer(l *layer) {
+	removeDirectory(l.top.diskPath)
+	p.addKeptCopySize(l, -l.keptCopySize)
 }
 
 func (s *Service) acquireLayer(key layerKey) (*layer, error) {
@@ -110,7 +127,7 @@ func (p *layerPool) releaseLayer(released *layer, isIntact bool) {
 	}
 	p.mutex.Unlock()
 	for _, old := range removed {
-		removeDirectory(old.top.diskPath)
+		p.removeLayer(old)
 	}
 }
 
@@ -120,7 +137,7 @@ func (p *layerPool) removeLayers() {
 	p.idleLayers, p.generation = nil, p.generation+1
 	p.mutex.Unlock()
 	for _, idle := range removed {
-		removeDirectory(idle.top.diskPath)
+		p.removeLayer(idle)
 	}
 }
 
@@ -137,7 +154,7 @@ func (s *Session) createOverlay(layerDirectory string) (_ *command.Overlay, err 
 		return nil, err
 	}
 	if s.directory = layerDirectory; layerDirectory == "" {
-		s.directory = s.store.newPath("command")
+		s.directory, s.ownsDirectory = s.store.newPath("command"), true
 	}
 	overlay := &command.Overlay{LowerDirectories: []string{s.layer.top.diskPath}, UpperDirectory: s.getUpperLayer(), WorkDirectory: s.directory + "/work"}
 	if err := errors.Join(os.Mkdir(s.directory, 0o700), createDirectory(overlay.UpperDirectory, 0o755), os.Mkdir(overlay.WorkDirectory, 0o700)); err != nil {
@@ -254,6 +271,7 @@ func (s *Session) removeNode(parent *layerNode, name string) error {
 		return nil
 	}
 	delete(parent.children, name)
+	s.store.layers.addKeptCopySize(s.layer, -node.keptCopySize)
 	err := errors.Join(os.RemoveAll(node.diskPath), parent.restoreTime())
 	s.isLayerDamaged = s.isLayerDamaged || err != nil
 	return err

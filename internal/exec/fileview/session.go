@@ -52,6 +52,8 @@ type Session struct {
 	isHostPath    func(path string) bool
 	// directory holds the upper layer. It is empty without a source.
 	directory string
+	// ownsDirectory is false if directory ends with the command's volume.
+	ownsDirectory bool
 	isClosed  atomic.Bool
 	startTime time.Time
 
@@ -85,7 +87,7 @@ type Session struct {
 	statuses *testStatuses
 	// renamedEntry is the source of a rename whose destination is the next path, or nil.
 	renamedEntry *entry
-	// separatedEntries have copies in layer, which the file cache does not account for.
+	// separatedEntries have copies in layer, which end with the session.
 	separatedEntries []*entry
 }
 
@@ -349,6 +351,8 @@ func (s *Session) Close() {
 	s.mutex.Unlock()
 	if released != nil {
 		s.store.layers.releaseLayer(released, isIntact)
+	}
+	if released != nil && s.ownsDirectory {
 		removeDirectory(s.directory)
 	}
 }

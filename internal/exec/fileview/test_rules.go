@@ -166,12 +166,26 @@ func (s *Session) isTreeWalk(effect intercept.Effect) bool {
 }
 
 // separateFile replaces the hard link of a test's file e to the file cache with a copy, because gzip and others refuse a file with two links.
+// The layer keeps the copy for later tests while such copies take at most a quarter of the capacity.
 func (s *Session) separateFile(e *entry) error {
-	if s.getTestOptions() == nil || !isRegular(e.fact) {
+	if s.getTestOptions() == nil || !isRegular(e.fact) || e.layerNode.keptCopySize > 0 {
 		return nil
 	}
 	defer s.userFiles.waits.beginWait()()
-	s.separatedEntries = append(s.separatedEntries, e)
+	if err := s.replaceWithCopy(e); err != nil {
+		s.separatedEntries = append(s.separatedEntries, e)
+		return err
+	}
+	if size := e.fact.Size + blockSize; s.store.layers.keptCopySize.Load()+size <= s.store.capacity/4 {
+		e.layerNode.keptCopySize = size
+		s.store.layers.addKeptCopySize(s.layer, size)
+	} else {
+		s.separatedEntries = append(s.separatedEntries, e)
+	}
+	return nil
+}
+
+func (s *Session) replaceWithCopy(e *entry) error {
 	copyPath := s.store.newPath("file")
 	defer os.Remove(copyPath)
 	if err := copyFile(e.diskPath, copyPath); err != nil {
