@@ -92,21 +92,22 @@ func buildFilter(action uint32, scope filterScope) []unix.SockFilter {
 	filterArchitecture := func(architecture uint32) []unix.SockFilter {
 		unknownResult := [...]unix.SockFilter{scopeTrace: allowCall, scopeWrites: allowCall, scopePaths: refuseCall, scopeTest: report}[scope]
 		block := append([]unix.SockFilter{loadWord(numberOffset)}, guardBlock(unix.BPF_JGT, lastKnownCall, unknownResult)...)
+		var cases []filterCase
 		for number := range uint32(lastKnownCall + 1) {
 			native, isKnown := translateCall(architecture, number)
 			switch _, isInTable := callTable[native]; {
 			case !isKnown:
 			case scope == scopeTest && testChecks[native] != nil:
-				block = append(block, guardBlock(unix.BPF_JEQ, number, filterTestCall(native, report)...)...)
+				cases = append(cases, filterCase{number, filterTestCall(native, report)})
 			case scope == scopeWrites && isInTable && native != unix.SYS_PTRACE:
 				if instructions := filterWrite(native, report); instructions != nil {
-					block = append(block, guardBlock(unix.BPF_JEQ, number, instructions...)...)
+					cases = append(cases, filterCase{number, instructions})
 				}
 			case scope != scopeTrace && isInTable, native == unix.SYS_PTRACE:
-				block = append(block, guardBlock(unix.BPF_JEQ, number, filterCall(native, report)...)...)
+				cases = append(cases, filterCase{number, filterCall(native, report)})
 			}
 		}
-		return guardArchitecture(architecture, append(block, allowCall))
+		return guardArchitecture(architecture, append(block, buildSearch(cases, report)...))
 	}
 	filter := slices.Concat(filterArchitecture(nativeArchitecture), filterArchitecture(compatArchitecture))
 	if scope <= scopeWrites {
