@@ -86,12 +86,37 @@ var pageEntryBuffers = sync.Pool{New: func() any { return new([4096 * pageEntryS
 
 // hasAllPages reports whether the page table of this process has each page of mapping.
 func hasAllPages(mapping []byte) bool {
-	const presentBit = 1 << 63
 	table, err := unix.Open("/proc/self/pagemap", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return false
 	}
 	defer unix.Close(table)
+	if hasAll, err := scanPages(table, mapping); err == nil {
+		return hasAll
+	}
+	return readPageEntries(table, mapping)
+}
+
+// scanPages is hasAllPages for Linux 6.7, where it takes a tenth of the time of readPageEntries. table is the open pagemap.
+func scanPages(table int, mapping []byte) (hasAll bool, err error) {
+	const scanRequest, presentCategory = 0xc0606610, 1 << 3 // PAGEMAP_SCAN, PAGE_IS_PRESENT
+	start := uint64(uintptr(unsafe.Pointer(&mapping[0])))
+	// This is struct pm_scan_arg, for the first range of absent pages.
+	request := struct {
+		size, _, start, end, _                          uint64
+		ranges                                          *[3]uint64
+		rangeCount, _, invertedMask, requiredMask, _, _ uint64
+	}{start: start, end: start + uint64(len(mapping)), ranges: new([3]uint64), rangeCount: 1, invertedMask: presentCategory, requiredMask: presentCategory}
+	request.size = uint64(unsafe.Sizeof(request))
+	absentCount, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(table), scanRequest, uintptr(unsafe.Pointer(&request)))
+	if errno != 0 {
+		return false, errno
+	}
+	return absentCount == 0, nil
+}
+
+func readPageEntries(table int, mapping []byte) (hasAll bool) {
+	const presentBit = 1 << 63
 	buffer := pageEntryBuffers.Get().(*[4096 * pageEntrySize]byte)
 	defer pageEntryBuffers.Put(buffer)
 	pageSize := int64(os.Getpagesize())

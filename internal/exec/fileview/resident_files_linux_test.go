@@ -27,14 +27,23 @@ func TestResidentFileIsReadAgainAfterAWriteOrAnEviction(t *testing.T) {
 			return files.isResident(stamp, checksum)
 		})
 	}
+	// isResident uses readPageEntries only on older kernels.
+	table, err := os.Open("/proc/self/pagemap")
+	require.NoError(t, err)
+	defer table.Close()
+	getMapping := func() []byte { return files.byInode[inodeKey{stamp.Device, stamp.Inode}].mapping }
+	harness.WaitUntil(t, "the page table has all pages", func() bool {
+		return files.matchesChecksum(path, size, checksum) && getMapping() != nil && readPageEntries(int(table.Fd()), getMapping())
+	})
 	for _, offset := range []int{0, 16 << 20, size - 1} {
 		waitUntilResident()
 		require.False(t, files.matchesChecksum(path, size, checksum+1))
 		// Like an eviction, this removes a page from the page table. A read of the file must not put it back.
-		require.NoError(t, unix.Madvise(files.byInode[inodeKey{stamp.Device, stamp.Inode}].mapping[offset:offset+1], unix.MADV_DONTNEED))
+		require.NoError(t, unix.Madvise(getMapping()[offset:offset+1], unix.MADV_DONTNEED))
 		_, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.False(t, files.isResident(stamp, checksum), offset)
+		require.False(t, readPageEntries(int(table.Fd()), getMapping()), offset)
 	}
 	waitUntilResident()
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)

@@ -54,8 +54,8 @@ type Session struct {
 	directory string
 	// ownsDirectory is false if directory ends with the command's volume.
 	ownsDirectory bool
-	isClosed  atomic.Bool
-	startTime time.Time
+	isClosed      atomic.Bool
+	startTime     time.Time
 
 	mutex sync.Mutex
 	// layer is nil without a source, and if the session only replays a trace.
