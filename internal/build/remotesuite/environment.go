@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"allstop/internal/base/keyvalue"
 	"allstop/internal/build/commandclassifier"
@@ -17,15 +18,20 @@ import (
 // maskedValue is the value that a variable has on a node if it could be a credential.
 const maskedValue = "masked-by-allstop"
 
+// compileOnce keeps a large pattern out of the start of each process, of which every supervisor is one.
+func compileOnce(pattern string) func() *regexp.Regexp {
+	return sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(pattern) })
+}
+
 var (
-	// toolNamePattern matches the variables that a shell or an export needs in order to repeat a test, besides those of compilers: those of
+	// getToolNamePattern matches the variables that a shell or an export needs in order to repeat a test, besides those of compilers: those of
 	// the account, shell and terminal, and the families that configure sanitizers, coverage, allocators, test frameworks and language runtimes.
-	toolNamePattern = regexp.MustCompile(`^(HOME|TMPDIR|USER|LOGNAME|SHELL|PWD|OLDPWD|SHLVL|TERM|COLORTERM|COLUMNS|LINES|` +
+	getToolNamePattern = compileOnce(`^(HOME|TMPDIR|USER|LOGNAME|SHELL|PWD|OLDPWD|SHLVL|TERM|COLORTERM|COLUMNS|LINES|` +
 		`[A-Z]+SAN_(OPTIONS|SYMBOLIZER_PATH)|VALGRIND_OPTS|LLVM_PROFILE_FILE|` +
 		`(LC|GCOV|MALLOC|GTEST|BOOST_TEST|CK|CMOCKA|QTEST|RUST_TEST|OMP|GOMP|KMP|GFORTRAN)_\w+|G_(DEBUG|SLICE|MESSAGES_DEBUG)|QT_(QPA_PLATFORM|FATAL_\w+)|` +
 		`PYTHON[A-Z0-9]+|PYTEST_ADDOPTS|PERL5OPT|RUST_(BACKTRACE|MIN_STACK)|GO(DEBUG|RACE|TRACEBACK))$`)
-	// loginNamePattern matches the usual variables of a login, a desktop, a developer's shell and the dynamic loader.
-	loginNamePattern = regexp.MustCompile(`^(_|HOST|HOSTNAME|HOSTTYPE|OSTYPE|MACHTYPE|USERNAME|MAIL|MOTD_SHOWN|PS[0-4]|PROMPT_COMMAND|HIST[A-Z]+|INPUTRC|CDPATH|` +
+	// getLoginNamePattern matches the usual variables of a login, a desktop, a developer's shell and the dynamic loader.
+	getLoginNamePattern = compileOnce(`^(_|HOST|HOSTNAME|HOSTTYPE|OSTYPE|MACHTYPE|USERNAME|MAIL|MOTD_SHOWN|PS[0-4]|PROMPT_COMMAND|HIST[A-Z]+|INPUTRC|CDPATH|` +
 		`(GIT_)?(EDITOR|PAGER)|VISUAL|BROWSER|MAN(PAGER|PATH)|INFOPATH|LS_?COLORS|GREP_COLORS?|LESS|LESS(OPEN|CLOSE|CHARSET)|LESS_TERMCAP_\w+|` +
 		`SSH_(CLIENT|CONNECTION|TTY|AUTH_SOCK|AGENT_PID)|GPG_(TTY|AGENT_INFO)|SUDO_(USER|UID|GID)|SYSTEMD_EXEC_PID|INVOCATION_ID|JOURNAL_STREAM|MANAGERPID|` +
 		`TERM_PROGRAM(_VERSION)?|TERMINFO(_DIRS)?|TERMCAP|COLORFGBG|VTE_VERSION|TMUX(_PANE)?|STY|WINDOW(ID|PATH)?|INSIDE_EMACS|` +
@@ -55,9 +61,9 @@ func newNodeEnvironment(userEnvironment []string, addedVariables map[string]stri
 		name, value, _ := strings.Cut(entry, "=")
 		_, isTool := tools[name]
 		switch _, isAdded := addedVariables[name]; {
-		case isTool || toolNamePattern.MatchString(name):
+		case isTool || getToolNamePattern().MatchString(name):
 			tools[name] = value
-		case isAdded || loginNamePattern.MatchString(name) || !canHoldSecret(value):
+		case isAdded || getLoginNamePattern().MatchString(name) || !canHoldSecret(value):
 			environment.private = append(environment.private, entry)
 		default:
 			environment.private, environment.maskedNames = append(environment.private, name+"="+maskedValue), append(environment.maskedNames, name)
