@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -186,4 +187,21 @@ func endProcess(t *testing.T, pid int) {
 	process, err := os.FindProcess(pid)
 	require.NoError(t, err)
 	harness.SignalProcess(t, process, os.Kill)
+}
+
+func TestLocalActionMovesNoOtherActionToTheClient(t *testing.T) {
+	t.Parallel()
+	c, _ := startEndpoint(t, harness.BorrowCluster(t))
+	// A script reveals no path, so nodes may not read this file.
+	privatePath := filepath.Join(t.TempDir(), "private")
+	require.NoError(t, os.WriteFile(privatePath, []byte("text"), 0o600))
+	stream, err := c.Execute(c.NewContext(), &repb.ExecuteRequest{
+		ActionDigest: c.UploadAction(&repb.Action{}, reapitest.NewScript("grep -q text "+privatePath+" && sleep 100002; true"), nil),
+	})
+	pid := e2e.WaitForProcess(t, "sleep", "100002")
+	requireNodeRun(t, c.RequireResult(c.UploadAction(&repb.Action{}, reapitest.NewScript("echo first >>output; echo second >>output", "output"), nil)))
+	require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
+	response, err := reapitest.WaitForResponse(stream, err)
+	require.NoError(t, err)
+	require.Equal(t, "this machine", response.Result.ExecutionMetadata.Worker)
 }

@@ -36,6 +36,8 @@ type Task struct {
 	HasInterruptedCommand bool
 	// DeclaredPaths is empty for a test.
 	DeclaredPaths exclusion.Command
+	// HasPrivateDirectory is set if its command opens no file that another task writes.
+	HasPrivateDirectory bool
 	// IsRepetition makes the thread pass the breakpoints of its target.
 	IsRepetition bool
 	// Straggling tells the task to start a second thread.
@@ -187,8 +189,10 @@ func (t *Task) runCommand(ctx context.Context, call *ThreadCall, process command
 			}
 		}()
 	}
-	t.Writes.AddLocalCommands(1)
-	defer t.Writes.AddLocalCommands(-1)
+	if !t.HasPrivateDirectory {
+		t.Writes.AddLocalCommands(1)
+		defer t.Writes.AddLocalCommands(-1)
+	}
 	startTime := t.Clock.ReadTime()
 	var result clientagent.CommandResult
 	var endTime time.Duration

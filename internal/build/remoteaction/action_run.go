@@ -36,7 +36,7 @@ func (b *Build) RunCommand(ctx context.Context, command *reapi.Command) (*reapi.
 	}
 	r := &actionRun{build: b, command: command, labels: labels}
 	r.Task = b.NewTask(command.Name, r.listActionVariables)
-	r.IsRepetition = command.IsLookupOnly
+	r.IsRepetition, r.HasPrivateDirectory = command.IsLookupOnly, true
 	defer r.CloseTask(b.ctx)
 	result, err := r.runThread(ctx)
 	switch {
