@@ -16,6 +16,7 @@ func init() {
 // RunCompiler returns the exit code of the launcher, unless the compiler replaces this process.
 func RunCompiler(argv []string) int {
 	searchPath, hasSearchPath := os.LookupEnv("PATH")
+	argv[0] = selectProgram(argv[0], searchPath)
 	if searchPath = RemoveScriptDirectories(searchPath); hasSearchPath {
 		_ = os.Setenv("PATH", searchPath) // It has no NUL.
 	}
@@ -35,6 +36,32 @@ func RunCompiler(argv []string) int {
 		return 127
 	}
 	return 126
+}
+
+// selectProgram returns the path of a script's compiler, unless searchPath leads from name to that script. The caller has then
+// named the script by a path, as from `which gcc`, and name could now lead to another compiler.
+func selectProgram(name, searchPath string) string {
+	script, program := os.Getenv(ScriptVariable), os.Getenv(ProgramVariable)
+	if program == "" {
+		return name
+	}
+	_, _ = os.Unsetenv(ScriptVariable), os.Unsetenv(ProgramVariable) // It has no error on Linux.
+	const executePermission = 1
+	for directory := range strings.SplitSeq(searchPath, ":") {
+		if candidate := joinSearchDirectory(directory, name); candidate == script {
+			return name
+		} else if syscall.Access(candidate, executePermission) == nil {
+			break
+		}
+	}
+	return program
+}
+
+func joinSearchDirectory(directory, name string) string {
+	if directory == "" {
+		directory = "."
+	}
+	return directory + "/" + name
 }
 
 // requestRun returns the stdout and stderr of a run on the pool.
@@ -91,10 +118,7 @@ func executeProgram(argv []string, searchPath string) error {
 	}
 	var lastErr error = syscall.ENOENT
 	for directory := range strings.SplitSeq(searchPath, ":") {
-		if directory == "" {
-			directory = "."
-		}
-		if err := execute(directory + "/" + argv[0]); !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.ENOTDIR) {
+		if err := execute(joinSearchDirectory(directory, argv[0])); !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.ENOTDIR) {
 			lastErr = err
 		}
 	}

@@ -14,6 +14,10 @@ import (
 const (
 	// SocketVariable holds the abstract address of the server.
 	SocketVariable = "ALLSTOP_MAKE_SOCKET"
+	// ScriptVariable holds the path of the launcher script that has started this process.
+	ScriptVariable = "ALLSTOP_COMPILER_SCRIPT"
+	// ProgramVariable holds the path of the compiler that this script stands for.
+	ProgramVariable = "ALLSTOP_COMPILER_PROGRAM"
 	// ScriptDirectory ends the path of the parent of each directory of launcher scripts.
 	ScriptDirectory = "/allstop/compilers"
 	// maxTextSize exceeds Linux's limit for all arguments and variables together, and the limit for the output of a command.

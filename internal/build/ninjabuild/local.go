@@ -17,7 +17,11 @@ import (
 )
 
 // SignalError is the cause of a context that a signal has ended. Local commands get the same signal, as under Ninja.
-type SignalError struct{ Signal syscall.Signal }
+type SignalError struct {
+	Signal syscall.Signal
+	// ReachesConsole is as in command.EndCause.
+	ReachesConsole bool
+}
 
 func (e *SignalError) Error() string { return e.Signal.String() }
 

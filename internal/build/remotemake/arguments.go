@@ -11,6 +11,8 @@ type Invocation struct {
 	Directory string
 	// HasJobCount is set if the user has chosen the number of jobs.
 	HasJobCount bool
+	// Makefiles has the values of the options -f.
+	Makefiles []string
 }
 
 // ParseInvocation takes Make's arguments, and the values of the variables from which it takes further options.
@@ -35,10 +37,13 @@ func parseOptions(arguments []string) Invocation {
 		var hasValue bool
 		if long, isLong := strings.CutPrefix(arguments[index], "--"); isLong {
 			long, value, hasValue = strings.Cut(long, "=")
-			if strings.HasPrefix(long, "jo") {
+			switch {
+			case strings.HasPrefix(long, "jo"):
 				option = 'j'
-			} else if strings.HasPrefix(long, "di") {
+			case strings.HasPrefix(long, "di"):
 				option = 'C'
+			case strings.HasPrefix(long, "f"), strings.HasPrefix(long, "mak"):
+				option = 'f'
 			}
 		} else if letters, isShort := strings.CutPrefix(arguments[index], "-"); isShort {
 			// The rest of the word is the value of the first option that can have one.
@@ -53,6 +58,8 @@ func parseOptions(arguments []string) Invocation {
 		switch {
 		case option == 'j':
 			invocation.HasJobCount = true
+		case option == 'f':
+			invocation.Makefiles = append(invocation.Makefiles, value)
 		case option == 'C' && filepath.IsAbs(value):
 			invocation.Directory = value
 		case option == 'C':

@@ -9,14 +9,14 @@ import (
 
 func TestInvocationFollowsTheOptionsOfMake(t *testing.T) {
 	for arguments, expected := range map[string]Invocation{
-		"all CFLAGS=-j":              {".", false},
-		"-kj4":                       {".", true},
-		"--jobs=1":                   {".", true},
-		"--just-print":               {".", false},
-		"-f -j -fjobs.mk":            {".", false},
-		"-- -j":                      {".", false},
-		"-C a -sCb --directory=../c": {"./a/b/../c", false},
-		"-C a --dir /b -j":           {"/b", true},
+		"all CFLAGS=-j":              {".", false, nil},
+		"-kj4":                       {".", true, nil},
+		"--jobs=1":                   {".", true, nil},
+		"--just-print":               {".", false, nil},
+		"-f -j -fjobs.mk --file a":   {".", false, []string{"-j", "jobs.mk", "a"}},
+		"-- -j":                      {".", false, nil},
+		"-C a -sCb --directory=../c": {"./a/b/../c", false, nil},
+		"-C a --dir /b -j":           {"/b", true, nil},
 	} {
 		require.Equal(t, expected, ParseInvocation(strings.Fields(arguments)), arguments)
 	}

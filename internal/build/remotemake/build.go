@@ -57,12 +57,18 @@ type build struct {
 // RunMake runs argv, for which invocation holds. If its error wraps ninjabuild.ErrUnavailable, Make has not started, and should
 // run without the pool. The result is nil unless a build was submitted.
 func RunMake(ctx context.Context, config poolsession.Config, argv []string, invocation Invocation) (*Result, error) {
+	ctx, stopForwarding, err := forwardSignals(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer stopForwarding()
 	b := &build{ctx: ctx, umask: compilelauncher.ReadUmask()}
 	directory, err := filetree.ResolveRealPath(invocation.Directory)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ninjabuild.ErrUnavailable, err)
 	}
-	if b.roots, err = projectroots.FindRoots(directory, nil, nil); err != nil {
+	makefiles := readMakefiles(directory, invocation.Makefiles)
+	if b.roots, err = projectroots.FindRoots(directory, makefiles.sourceDirectories, nil); err != nil {
 		return nil, err
 	}
 	if b.classifiers.patterns, err = projectroots.ReadPatterns(b.roots); err != nil {
@@ -70,7 +76,7 @@ func RunMake(ctx context.Context, config poolsession.Config, argv []string, invo
 	}
 	b.exclusions = exclusion.NewTracker(directory, "build.ninja")
 	defer b.exclusions.Close()
-	if userfiles.ReadRules(b.exclusions, b.roots); b.exclusions.HasExclusions() {
+	if userfiles.ReadRules(b.exclusions, b.roots, userfiles.JobConfig{Directory: directory, Arguments: makefiles.words}); b.exclusions.HasExclusions() {
 		return nil, fmt.Errorf("%w: %s", ninjabuild.ErrUnavailable, exclusionReason)
 	}
 	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: "@allstop-make-" + rand.Text()})
@@ -106,17 +112,18 @@ func (b *build) describeProcess(argv []string, address string) (process command.
 	}
 	process.Argv, process.IsConsole = argv, true
 	process.Env = keyvalue.SetEntries(os.Environ(), "PATH="+scriptDirectory+":"+searchPath, compilelauncher.SocketVariable+"="+address)
-	if process.WorkPath, err = os.Getwd(); err == nil && b.jobserver != nil {
-		process.Argv, process.Env, err = b.jobserver.wrapCommand(process.Argv, process.Env)
+	if b.jobserver != nil {
+		process.Env = keyvalue.SetEntries(process.Env, "MAKEFLAGS="+b.jobserver.addFlags(os.Getenv("MAKEFLAGS")))
 	}
+	process.WorkPath, err = os.Getwd()
 	return process, err
 }
 
 // runBuild ends the build.
 func (b *build) runBuild(process command.Process, argv []string, listener *net.UnixListener) (*Result, error) {
 	var server sync.WaitGroup
-	// After an interrupt, Make decides whether its compilers go on.
-	serverCtx, stopServer := context.WithCancel(context.WithoutCancel(b.ctx))
+	// After an interrupt, the launchers that it has not ended run their compilers, because Make waits for them.
+	serverCtx, stopServer := context.WithCancel(b.ctx)
 	server.Go(func() { b.serveLaunchers(serverCtx, listener) })
 	exit, err := b.runMakeThread(process, argv)
 	listener.Close()

@@ -26,7 +26,7 @@ import (
 var (
 	plainWordPattern = regexp.MustCompile(`^[\w./+,:=@%-]+$`)
 	// descriptorPattern matches an argument that may name a descriptor of the launcher, which a node lacks.
-	descriptorPattern = regexp.MustCompile(`(^|[,=]|^-o|^-MF)(-$|/dev/(std|fd/|tty)|/proc/)|^-(f)?lto=jobserver`)
+	descriptorPattern = regexp.MustCompile(`(^|[,=@]|^-o|^-MF)(-$|/dev/(std|fd/|tty)|/proc/)|^-(f)?lto=jobserver`)
 )
 
 func quoteWord(word string) string {
@@ -108,11 +108,10 @@ func (b *build) formatOutput(outputPath string) string {
 	return relativePath
 }
 
-// runOnPool installs the outputs of a successful run, or else returns why the launcher must run the compiler.
+// runOnPool installs the outputs of a successful run, or else returns why the launcher must run the compiler. CloseTask must follow.
 func (c *compilation) runOnPool(ctx context.Context) (response compilelauncher.Response, localReason string, err error) {
 	argv := []string{"/bin/sh", "-c", c.command.Text}
 	c.Task = c.build.NewTask(c.output, func() (starlark.Tuple, int) { return listVariables(c.output, c.request.Argv, c.request.Directory) })
-	defer c.CloseTask(c.build.ctx)
 	run := &poolsession.NodeRun{
 		Task: c.Task, FileConfig: c.describeFiles(), ReadFileClock: c.Staging.ReadFileClock, CPUCount: 1,
 		Fields: starlark.StringDict{"argv": value.NewStringList(argv), "env": poolsession.NewStringDict(c.variables), "cache": starlark.Bool(c.command.UncachedReason == "")},

@@ -3,19 +3,21 @@ package remotemake
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"sync"
-
-	"allstop/internal/base/keyvalue"
+	"syscall"
 )
 
 // jobserver gives GNU Make one token for each local core, and one more for each job that waits for the pool. A job returns that loan
 // before it goes on, so the jobs that use this machine never outnumber its cores. It is safe for concurrent use.
 type jobserver struct {
 	reader, writer *os.File
-	coreCount      int
+	// inheritedEnds are the reader and the writer of Make. Their numbers differ from those of the user's descriptors, which Make inherits too.
+	inheritedEnds []*os.File
+	coreCount     int
 
 	mutex sync.Mutex
 	// loanCount is the number of jobs between lendToken and reclaimToken.
@@ -27,29 +29,45 @@ type jobserver struct {
 
 func newJobserver(coreCount int) (*jobserver, error) {
 	reader, writer, err := os.Pipe()
-	if err == nil {
-		// Make has one token of its own.
-		_, err = writer.Write(bytes.Repeat([]byte("+"), coreCount-1))
+	if err != nil {
+		return nil, err
 	}
-	return &jobserver{reader: reader, writer: writer, coreCount: coreCount}, err
+	s := &jobserver{reader: reader, writer: writer, coreCount: coreCount}
+	// Make has one token of its own.
+	_, writeErr := writer.Write(bytes.Repeat([]byte("+"), coreCount-1))
+	if err := errors.Join(writeErr, s.openInheritedEnd(syscall.O_RDONLY), s.openInheritedEnd(syscall.O_WRONLY)); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
 }
 
-// wrapCommand returns argv and env with which Make joins the jobserver. A command inherits only its standard streams, so a shell opens the pipe.
-func (s *jobserver) wrapCommand(argv, env []string) (wrappedArgv, wrappedEnv []string, err error) {
+// openInheritedEnd opens the pipe again, because a duplicate would share O_NONBLOCK with Make.
+func (s *jobserver) openInheritedEnd(mode int) error {
 	connection, err := s.reader.SyscallConn()
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	var script string
-	err = connection.Control(func(descriptor uintptr) {
-		script = fmt.Sprintf(`exec "$@" 3<>/proc/%d/fd/%d 4>/proc/%[1]d/fd/%[2]d`, os.Getpid(), descriptor)
-	})
-	options, assignments, hasAssignments := strings.Cut(" "+os.Getenv("MAKEFLAGS"), " -- ")
-	makeFlags := strings.TrimSpace(fmt.Sprintf("%s -j%d --jobserver-auth=3,4", options, max(s.coreCount, 2)))
+	var name string
+	if err := connection.Control(func(descriptor uintptr) { name = fmt.Sprint("/proc/self/fd/", descriptor) }); err != nil {
+		return err
+	}
+	// os.OpenFile would set O_CLOEXEC.
+	descriptor, err := syscall.Open(name, mode, 0)
+	if err == nil {
+		s.inheritedEnds = append(s.inheritedEnds, os.NewFile(uintptr(descriptor), name))
+	}
+	return err
+}
+
+// addFlags returns makeFlags, a value of MAKEFLAGS, with the options that make Make join the jobserver.
+func (s *jobserver) addFlags(makeFlags string) string {
+	options, assignments, hasAssignments := strings.Cut(" "+makeFlags, " -- ")
+	makeFlags = strings.TrimSpace(fmt.Sprintf("%s -j%d --jobserver-auth=%d,%d", options, max(s.coreCount, 2), s.inheritedEnds[0].Fd(), s.inheritedEnds[1].Fd()))
 	if hasAssignments {
 		makeFlags += " -- " + assignments
 	}
-	return append([]string{"/bin/sh", "-c", script, "sh"}, argv...), keyvalue.SetEntries(env, "MAKEFLAGS="+makeFlags), err
+	return makeFlags
 }
 
 // lendToken lets another job start, unless there are maxLoanCount loans. If it returns true, reclaimToken must follow.
@@ -105,6 +123,7 @@ func (s *jobserver) readTokens() {
 }
 
 func (s *jobserver) Close() {
-	s.reader.Close()
-	s.writer.Close()
+	for _, file := range append(s.inheritedEnds, s.reader, s.writer) {
+		file.Close()
+	}
 }

@@ -15,8 +15,8 @@ import (
 )
 
 // createLauncherScripts returns a directory that has, for each compiler in searchPath, a script of that name which calls the launcher.
-// The directory is permanent, since a configuration may record its path. Each script names the size and time of its compiler,
-// which ccache would otherwise check, and the directory is named after the digest of all scripts.
+// The directory is permanent, since a configuration may record its path. Each script names the size and time of all programs with its name,
+// since ccache checks the script instead of the first of them that is not ccache, and the directory is named after the digest of all scripts.
 func createLauncherScripts(searchPath string) (string, error) {
 	executable, err := os.Executable()
 	if err != nil {
@@ -31,12 +31,16 @@ func createLauncherScripts(searchPath string) (string, error) {
 		entries, _ := os.ReadDir(directory) // PATH may name absent directories.
 		for _, entry := range entries {
 			name := entry.Name()
-			if scripts[name] != "" || !filepath.IsAbs(directory) || !commandclassifier.IsCompilerName(name) {
+			if !filepath.IsAbs(directory) || !commandclassifier.IsCompilerName(name) {
 				continue
 			}
 			if program, err := exec.LookPath(filepath.Join(directory, name)); err == nil {
 				if info, err := os.Stat(program); err == nil {
-					scripts[name] = fmt.Sprintf("#!/bin/sh\n# %q %d %d\nexec %s compile -- %s \"$@\"\n", program, info.Size(), info.ModTime().UnixNano(), quoteWord(executable), quoteWord(name))
+					if scripts[name] == "" {
+						scripts[name] = fmt.Sprintf("#!/bin/sh\nexport %s=\"$0\" %s=%s\nexec %s compile -- %s \"$@\"\n",
+							compilelauncher.ScriptVariable, compilelauncher.ProgramVariable, quoteWord(program), quoteWord(executable), quoteWord(name))
+					}
+					scripts[name] += fmt.Sprintf("# %q %d %d\n", program, info.Size(), info.ModTime().UnixNano())
 				}
 			}
 		}

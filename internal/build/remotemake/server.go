@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 
 	"allstop/internal/build/compilelauncher"
 	"allstop/internal/language/ninja"
@@ -30,7 +31,8 @@ func (b *build) serveLauncher(ctx context.Context, connection *net.UnixConn) {
 	defer connection.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(ctx, func() { connection.Close() })()
+	// The connection stays open until no output can be installed any more, because its end starts the compiler.
+	defer context.AfterFunc(ctx, func() { _ = connection.SetDeadline(time.Now()) })() // It may have closed.
 	isSameUser := false
 	if raw, err := connection.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) { isSameUser = compilelauncher.IsPeerSameUser(int(descriptor)) }) // An error refuses the peer.
@@ -47,25 +49,30 @@ func (b *build) serveLauncher(ctx context.Context, connection *net.UnixConn) {
 		_, _ = io.Copy(io.Discard, connection)
 		cancel()
 	}()
-	if response, isDone := b.runRequest(ctx, request); isDone {
-		_ = compilelauncher.WriteResponse(connection, response) // The launcher has been killed.
-	}
+	b.serveRequest(ctx, request, connection)
 }
 
-func (b *build) runRequest(ctx context.Context, request compilelauncher.Request) (response compilelauncher.Response, isDone bool) {
+func (b *build) serveRequest(ctx context.Context, request compilelauncher.Request, connection *net.UnixConn) {
 	output := findOutput(request.Argv[1:])
 	if output == "" {
-		return response, false
+		return
 	}
 	outputPath := ninja.ResolvePath(request.Directory, output)
+	var response compilelauncher.Response
 	c, localReason := b.newCompilation(request, outputPath)
 	if localReason == "" {
-		if b.jobserver != nil && b.jobserver.lendToken(b.Capacity.GetJobCount()) {
-			defer b.jobserver.reclaimToken(ctx)
-		}
+		defer func() {
+			// After an interrupt CloseTask waits for Make, which waits for the launcher.
+			connection.Close()
+			c.CloseTask(b.ctx)
+		}()
+		hasLentToken := b.jobserver != nil && b.jobserver.lendToken(b.Capacity.GetJobCount())
 		var err error
 		if response, localReason, err = c.runOnPool(ctx); err != nil {
 			localReason = err.Error()
+		}
+		if hasLentToken {
+			b.jobserver.reclaimToken(ctx)
 		}
 	}
 	if localReason != "" && ctx.Err() == nil {
@@ -73,5 +80,7 @@ func (b *build) runRequest(ctx context.Context, request compilelauncher.Request)
 			b.PrintNotice(ctx, "allstop explain: %s: it runs on this machine, because %s", b.formatOutput(outputPath), localReason)
 		}
 	}
-	return response, localReason == ""
+	if localReason == "" {
+		_ = compilelauncher.WriteResponse(connection, response) // The launcher has been killed.
+	}
 }

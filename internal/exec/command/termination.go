@@ -35,6 +35,8 @@ type EndCause struct {
 	IsTimeout bool
 	// Signal, unless 0, is the signal that the user has sent to Allstop.
 	Signal syscall.Signal
+	// ReachesConsole sends Signal to the first process of a console command, which otherwise gets none.
+	ReachesConsole bool
 }
 
 // killScope selects the processes that get SIGKILL after the grace period.
@@ -64,7 +66,7 @@ func selectTermination(convention pb.ProcessConvention, cause EndCause) terminat
 	case cause.IsTimeout:
 		return termination{scope: killAll}
 	case cause.Signal != 0:
-		return termination{supervisor.SignalRequest{Signal: cause.Signal}, defaultGracePeriod, killNothing}
+		return termination{supervisor.SignalRequest{Signal: cause.Signal, IsForFirstProcess: cause.ReachesConsole}, defaultGracePeriod, killNothing}
 	}
 	return termination{supervisor.SignalRequest{Signal: syscall.SIGTERM}, defaultGracePeriod, killAll}
 }

@@ -18,7 +18,11 @@ const childPollInterval = 10 * time.Millisecond
 
 func (j *job) handleSignalRequest(request SignalRequest) {
 	j.awaitsDescendants.Store(request.AwaitsDescendants)
-	if request.Signal != 0 && (!request.EndsWithFirstProcess || !j.isFirstReaped.Load()) {
+	if request.IsForFirstProcess {
+		if pid := int(j.firstPID.Load()); pid != 0 && !j.isFirstReaped.Load() {
+			_ = unix.Kill(pid, request.Signal) // It may have exited.
+		}
+	} else if request.Signal != 0 && (!request.EndsWithFirstProcess || !j.isFirstReaped.Load()) {
 		j.signalProcessGroup(request.Signal)
 		// A command in the background of the user's terminal is stopped by job control once it uses that terminal.
 		if j.request.Convention != pb.ProcessConvention_PROCESS_CONVENTION_MESON {

@@ -41,6 +41,8 @@ type Exit struct {
 type SignalRequest struct {
 	// Signal, unless 0, goes to the process group of the command. A console command gets none, because it has no group of its own.
 	Signal syscall.Signal
+	// IsForFirstProcess sends Signal to the first process instead of the group.
+	IsForFirstProcess bool
 	// AwaitsDescendants makes the command last until all of its processes have exited.
 	AwaitsDescendants bool
 	// EndsWithFirstProcess makes the command end once its first process has exited, even if another one has its output open.

@@ -1,0 +1,46 @@
+package remotemake
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"allstop/internal/language/ninja"
+)
+
+// sourceLinePattern matches a line in which a makefile, Autoconf or CMake declares source directories. Its group has them.
+var sourceLinePattern = regexp.MustCompile(`(?m)^ *(?:(?:VPATH|\w*srcdir|\w*SOURCE_DIR)[ \t]*[:?+]*=|vpath[ \t]+\S+)(.*)`)
+
+// makefileText is what the top makefiles say, without evaluation, about the extent of their project. It has the role of Ninja's manifest.
+type makefileText struct {
+	// sourceDirectories is as for projectroots.FindRoots.
+	sourceDirectories map[string]bool
+	words             []string
+}
+
+// readMakefiles reads names, or else Make's default files, in directory. Make reports those that cannot be read.
+func readMakefiles(directory string, names []string) makefileText {
+	if len(names) == 0 {
+		names = []string{"GNUmakefile", "makefile", "Makefile"}
+	}
+	text := makefileText{sourceDirectories: map[string]bool{}}
+	for _, name := range names {
+		realPath, err := filepath.EvalSymlinks(ninja.ResolvePath(directory, name))
+		// Reading a pipe would take its content from Make.
+		if info, statErr := os.Stat(realPath); err != nil || statErr != nil || !info.Mode().IsRegular() {
+			continue
+		}
+		content, _ := os.ReadFile(realPath)
+		joined := strings.ReplaceAll(string(content), "\\\n", " ")
+		text.sourceDirectories[filepath.Dir(realPath)], text.words = true, append(text.words, strings.Fields(joined)...)
+		for _, match := range sourceLinePattern.FindAllStringSubmatch(joined, -1) {
+			for word := range strings.FieldsSeq(strings.ReplaceAll(match[1], ":", " ")) {
+				if info, err := os.Stat(ninja.ResolvePath(directory, word)); err == nil && info.IsDir() {
+					text.sourceDirectories[word] = true
+				}
+			}
+		}
+	}
+	return text
+}

@@ -1,0 +1,110 @@
+//go:build linux
+
+package makepool_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
+)
+
+func (p *project) writeScript(name, content string) {
+	p.writeFile(name, "#!/bin/sh\n"+content+"\n")
+	require.NoError(p.t, os.Chmod(p.getPath(name), 0o755))
+}
+
+// Buildroot records the host's compiler like this.
+func TestRecordedCompilerOutlastsAChangeOfPath(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, harness.BorrowCluster(t), map[string]string{
+		"Makefile": "HOSTCC := $(shell command -v cc)\nexport PATH := $(CURDIR)/cross:$(PATH)\nall:\n>@'$(HOSTCC)' -c unit.c && cc\n", "unit.c": "int unit;\n",
+	})
+	p.writeScript("cross/cc", "echo cross")
+	result := p.runMake()
+	require.Equal(t, "cross\n", result.RequireSuccess(t))
+	require.Equal(t, map[string]string{"unit.o": "node"}, listLocations(result.Stderr), result.Stderr)
+}
+
+func TestCcacheNoticesANewCompilerBehindItsLink(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "ccache", "cc")
+	p := newProject(t, harness.BorrowCluster(t), map[string]string{
+		"Makefile": "all:\n>@ccache gcc -c main.c -o main.o && cc main.o && ./a.out; echo $$?\n", "main.c": "int main(void) { return VERSION; }\n", "links/empty": "",
+	})
+	ccache, _ := exec.LookPath("ccache")
+	compiler, _ := exec.LookPath("cc")
+	require.NoError(t, os.Symlink(ccache, p.getPath("links/gcc")))
+	for _, version := range []string{"1", "22"} {
+		p.writeScript("compiler/gcc", fmt.Sprintf(`exec %s -DVERSION=%s "$@"`, compiler, version))
+		command := p.newMakeCommand()
+		command.Env = append(command.Env, "CCACHE_SLOPPINESS=include_file_mtime,include_file_ctime", "CCACHE_DIR="+p.getPath("../ccache"),
+			"PATH="+p.getPath("links")+":"+p.getPath("compiler")+":"+os.Getenv("PATH"))
+		require.Equal(t, version+"\n", harness.RunCommand(t, command).RequireSuccess(t))
+	}
+}
+
+func TestRecipesInheritTheUsersDescriptors(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, harness.BorrowCluster(t), map[string]string{"Makefile": "all:\n>@echo three >&3; echo four >&4; echo five >&5\n"})
+	output, err := os.Create(p.getPath("output"))
+	require.NoError(t, err)
+	defer output.Close()
+	command := p.newMakeCommand()
+	command.ExtraFiles = []*os.File{output, output, output}
+	require.NotContains(t, harness.RunCommand(t, command).Stderr, "jobserver")
+	require.Equal(t, "three\nfour\nfive\n", harness.ReadFile(t, output.Name()))
+}
+
+func TestRuleInASourceDirectoryKeepsTheBuildLocal(t *testing.T) {
+	t.Parallel()
+	const recipes = "generated.o: generated.c\ngenerated.c: $(KEY)\n>cp $< $@\n"
+	for makefile, heading := range map[string]string{
+		"build/Makefile": "VPATH = ../source\nKEY = keys/secret.key\n", "build/makefile": "KEY = ../source/keys/secret.key\n", "source/Makefile": "KEY = $(UP)/source/keys/secret.key\n",
+	} {
+		p := newProject(t, harness.BorrowCluster(t), map[string]string{
+			makefile: heading + recipes, "build/empty": "", "source/keys/.allstopignore": "*.key\n", "source/keys/secret.key": "int secret;\n",
+		})
+		result := p.runMake("-C", "build", "-f", "../"+makefile, "UP=..")
+		result.RequireSuccess(t)
+		require.Contains(t, result.Stderr, "an .allstopignore applies", makefile)
+		require.NotContains(t, result.Stderr, "started")
+	}
+}
+
+func TestSignalForTheClientAloneReachesMake(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, harness.BorrowCluster(t), map[string]string{"Makefile": "partial:\n>@touch $@ waiting; exec sleep 3600\n"})
+	client, _ := p.startMake()
+	p.waitForFile("waiting")
+	require.NoError(t, client.Process.Signal(syscall.SIGTERM))
+	require.Error(t, client.Wait())
+	require.Equal(t, 143, client.ProcessState.ExitCode(), p.readLog())
+	require.NoFileExists(t, p.getPath("partial"))
+}
+
+func TestRecipeThatIgnoresAnInterruptCanStillCompile(t *testing.T) {
+	t.Parallel()
+	cluster := harness.BorrowCluster(t)
+	p := newProject(t, cluster, map[string]string{
+		"Makefile": "all:\n>@trap '' INT; touch waiting; until test -e begin; do sleep 0.05; done; $(CC) -c unit.c\n", "unit.c": "int unit;\n",
+	})
+	client, build := p.startMake()
+	p.waitForFile("waiting")
+	require.NoError(t, syscall.Kill(-client.Process.Pid, syscall.SIGINT))
+	harness.WaitUntil(t, "the build is cancelled", func() bool {
+		_, row, _ := strings.Cut(cluster.RunAllstop("ps").Stdout, "\n"+build+" ")
+		row, _, _ = strings.Cut(row, "\n")
+		return strings.Contains(row, " cancelled ")
+	})
+	p.writeFile("begin", "")
+	require.Error(t, client.Wait())
+	require.Equal(t, 130, client.ProcessState.ExitCode(), p.readLog())
+	require.FileExists(t, p.getPath("unit.o"))
+}
