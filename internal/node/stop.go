@@ -152,6 +152,8 @@ func (b *build) EstimateDelay(directive *pb.Directive) time.Duration {
 	return b.link.session.EstimateDelay(directive.SendTimeNs)
 }
 
+func (b *build) GetDelayError() time.Duration { return b.link.session.GetDelayError() }
+
 func (b *build) HasThreads() bool { return len(b.threads) > 0 }
 
 func (b *build) HasMovingThreads() bool {

@@ -2,6 +2,7 @@
 package monotonic
 
 import (
+	"math"
 	"sync"
 	"time"
 )
@@ -47,4 +48,14 @@ func (e *DelayEstimator) EstimateDelay(peerTimeNs int64, now time.Time) time.Dur
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return time.Duration(max(GetTimestampNs(now)-peerTimeNs-e.offsetNs, 0))
+}
+
+// GetErrorBound returns how much longer than its estimate a message can have been on its way. That is the lowest round trip.
+func (e *DelayEstimator) GetErrorBound() time.Duration {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if !e.hasRoundTrip {
+		return math.MaxInt64
+	}
+	return time.Duration(e.minRoundTripNs)
 }

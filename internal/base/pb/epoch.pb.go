@@ -719,8 +719,8 @@ func (x *StepOrigin) GetSiteCount() uint64 {
 	return 0
 }
 
-// GateStatus answers a probe, and acknowledges each directive to run, each that carries breakpoints,
-// and each whose report waits for other nodes.
+// GateStatus answers a probe, and acknowledges each directive that carries breakpoints. It acknowledges one to run if
+// the node knows the directive's delay too roughly to set its clock.
 type GateStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence" json:"sequence,omitempty"`

@@ -45,7 +45,10 @@ type Session struct {
 func (s *Session) SendFrame(frame *pb.NodeFrame) {
 	send := s.bulk.Load().SendMessage
 	switch frame.Kind.(type) {
-	case nil, *pb.NodeFrame_GateStatus, *pb.NodeFrame_StopRequest, *pb.NodeFrame_StepBlocked, *pb.NodeFrame_Report:
+	case *pb.NodeFrame_StopRequest, *pb.NodeFrame_Report:
+		send = s.control.SendInline
+		s.hasSent.Store(true)
+	case nil, *pb.NodeFrame_GateStatus, *pb.NodeFrame_StepBlocked:
 		send = s.control.SendMessage
 		s.hasSent.Store(true)
 	default:
@@ -60,6 +63,9 @@ func (s *Session) SendFrame(frame *pb.NodeFrame) {
 func (s *Session) EstimateDelay(sendTimeNs int64) time.Duration {
 	return s.delayEstimator.EstimateDelay(sendTimeNs, time.Now())
 }
+
+// GetDelayError bounds the amount by which EstimateDelay is too low.
+func (s *Session) GetDelayError() time.Duration { return s.delayEstimator.GetErrorBound() }
 
 // isProgressOnly reports whether no thread, stop or successful end of a build waits for frame.
 func isProgressOnly(frame *pb.NodeFrame) bool {

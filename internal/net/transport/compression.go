@@ -10,8 +10,10 @@ import (
 const (
 	// compressedFlag is set in the size of a frame whose content is compressed.
 	compressedFlag = 1 << 31
-	// Smaller frames fit in one packet anyway. Larger ones would delay the frames behind them.
-	minCompressedSize = 1 << 10
+	// A frame that fits in one packet is not compressed. These bound that size, and packetOverhead covers TLS and the frame's header.
+	minPacketSize, maxPacketSize = 1 << 10, 8 << 10
+	packetOverhead               = 64
+	// Larger frames would delay the frames behind them.
 	maxCompressedSize = 4 << 20
 )
 
@@ -22,14 +24,14 @@ var (
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(4), zstd.WithDecoderMaxMemory(maxCompressedSize))
 )
 
-// appendCompressed appends frames to buffer, the larger ones compressed. A controller's network interface
+// appendCompressed appends frames to buffer, those above packetSize compressed. A controller's network interface
 // limits how fast builds start and reports arrive. Each frame is compressed alone, so its size reveals nothing about another build.
-func appendCompressed(buffer, frames []byte) []byte {
+func appendCompressed(buffer, frames []byte, packetSize int) []byte {
 	for len(frames) > 0 {
 		size := int(binary.BigEndian.Uint32(frames))
 		frame, start := frames[:frameHeaderSize+size], len(buffer)
 		frames = frames[len(frame):]
-		if size >= minCompressedSize && size <= maxCompressedSize {
+		if size > packetSize && size <= maxCompressedSize {
 			buffer = compressor.EncodeAll(frame[frameHeaderSize:], binary.BigEndian.AppendUint32(buffer, 0))
 			binary.BigEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-frameHeaderSize)|compressedFlag)
 		} else {

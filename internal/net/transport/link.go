@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -21,6 +22,8 @@ const (
 	lingerTimeout = time.Second
 	// A write counts as one more packet of a budget for each budgetUnitSize bytes.
 	budgetUnitSize = 6 << 10
+	// maxInlineSize bounds the work of SendInline, whose caller may hold a lock.
+	maxInlineSize = 16 << 10
 	// lazyInterval is the least time between two writes for lazy frames alone.
 	lazyInterval = 250 * time.Millisecond
 )
@@ -33,6 +36,8 @@ const (
 type Link struct {
 	connection *connection
 	decoder    frameDecoder
+	// packetSize is the largest frame that the path carries in one packet.
+	packetSize int
 
 	mutex      sync.Mutex
 	backlog    *[]byte // Nil if empty.
@@ -50,7 +55,10 @@ type Link struct {
 }
 
 func newLink(c *connection) *Link {
-	return &Link{connection: c, immediateFrame: wakeup.NewSignal(), decoder: frameDecoder{reader: c.Conn, maxSize: MaxFrameSize, acceptsCompressed: true}}
+	return &Link{
+		connection: c, immediateFrame: wakeup.NewSignal(), decoder: frameDecoder{reader: c.Conn, maxSize: MaxFrameSize, acceptsCompressed: true},
+		packetSize: min(max(c.readSegmentSize()-packetOverhead, minPacketSize), maxPacketSize),
+	}
 }
 
 // AllowLargeFrames raises the limit of both directions to MaxLargeFrameSize. ReceiveFrame calls reportProgress while
@@ -73,6 +81,34 @@ func (l *Link) SendMessage(message Message) {
 	defer l.mutex.Unlock()
 	l.queueFrameLocked(message)
 	l.flushFramesLocked()
+}
+
+// SendInline is SendMessage for a frame that a stop waits for. On an idle link the caller's goroutine makes the system call,
+// because on a saturated machine a new goroutine waits behind all others. It never blocks either.
+func (l *Link) SendInline(message Message) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	defer l.flushFramesLocked()
+	if l.queueFrameLocked(message); l.isWriting || l.backlog == nil || len(*l.backlog) > maxInlineSize || l.packetBudget != nil {
+		return
+	}
+	packet := acquireBuffer()
+	defer releaseBuffer(packet)
+	*packet = appendCompressed(*packet, *l.backlog, l.packetSize)
+	flush, err := l.connection.tryWrite(*packet)
+	if errors.Is(err, errors.ErrUnsupported) {
+		return
+	}
+	releaseBuffer(l.backlog)
+	if l.backlog = nil; err != nil {
+		l.closeWithCauseLocked(err)
+	} else if flush != nil {
+		l.isWriting = true
+		go func() {
+			_ = flush() // The next read or write fails too.
+			l.writeBacklog()
+		}()
+	}
 }
 
 // SendImmediately is SendMessage for a frame whose write counts against the packet budget, but does not wait for it.
@@ -166,7 +202,7 @@ func (l *Link) writeBacklog() {
 		l.backlog = nil
 		l.mutex.Unlock()
 		packet := acquireBuffer()
-		*packet = appendCompressed(*packet, *batch)
+		*packet = appendCompressed(*packet, *batch, l.packetSize)
 		releaseBuffer(batch)
 		_, err := l.connection.Write(*packet)
 		l.mutex.Lock()

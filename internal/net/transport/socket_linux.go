@@ -1,9 +1,14 @@
 package transport
 
 import (
+	"bytes"
+	"errors"
 	"io"
 	"net"
 	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -26,6 +31,12 @@ type rawSocket struct {
 	raw syscall.RawConn
 	// One goroutine at a time reads, and one writes, as tls.Conn ensures.
 	reading, writing transfer
+
+	// writeMutex guards writing and unsent, since tls.Conn also writes from Read.
+	writeMutex sync.Mutex
+	// unsent is the end of a write that the kernel has refused while isDeferring was set. It precedes all later writes.
+	unsent      []byte
+	isDeferring atomic.Bool
 }
 
 // transfer is the state of one read or write. It exists so that neither allocates a closure.
@@ -35,6 +46,8 @@ type transfer struct {
 	size    int
 	errno   syscall.Errno
 	attempt func(descriptor uintptr) (done bool)
+	// mustNotWait makes attempt end with EAGAIN.
+	mustNotWait bool
 }
 
 func wrapSocket(socket net.Conn) net.Conn {
@@ -62,7 +75,7 @@ func (t *transfer) callKernel(descriptor uintptr) bool {
 		// Package net also repeats a call that a signal has interrupted.
 		if errno != unix.EINTR {
 			t.size, t.errno = int(size), errno
-			return errno != unix.EAGAIN
+			return errno != unix.EAGAIN || t.mustNotWait
 		}
 	}
 }
@@ -92,11 +105,55 @@ func (s *rawSocket) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-func (s *rawSocket) Write(buffer []byte) (total int, err error) {
-	for total < len(buffer) && err == nil {
-		var size int
-		size, err = s.writing.runSyscall(s.raw.Write, buffer[total:])
-		total += size
+func (s *rawSocket) Write(buffer []byte) (int, error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	remainder := buffer
+	if len(s.unsent) > 0 {
+		remainder, s.unsent = slices.Concat(s.unsent, buffer), nil
 	}
-	return total, err
+	for s.writing.mustNotWait = s.isDeferring.Load(); len(remainder) > 0; {
+		size, err := s.writing.runSyscall(s.raw.Write, remainder)
+		if errors.Is(err, unix.EAGAIN) {
+			s.unsent = bytes.Clone(remainder)
+			break
+		} else if err != nil {
+			return max(len(buffer)-len(remainder), 0), err
+		}
+		remainder = remainder[size:]
+	}
+	return len(buffer), nil
+}
+
+// tryWrite is Write if the kernel takes all of packet at once. Otherwise it also returns without waiting, and the caller must call flush.
+// It returns ErrUnsupported, without having written anything, if the socket cannot do that.
+func (c *connection) tryWrite(packet []byte) (flush func() error, err error) {
+	socket, isRaw := c.NetConn().(*rawSocket)
+	// The mutex is busy only while an alert of TLS waits for the kernel.
+	if !isRaw || !socket.writeMutex.TryLock() {
+		return nil, errors.ErrUnsupported
+	}
+	socket.isDeferring.Store(true)
+	socket.writeMutex.Unlock()
+	_, err = c.Write(packet)
+	socket.writeMutex.Lock()
+	defer socket.writeMutex.Unlock()
+	if socket.isDeferring.Store(false); len(socket.unsent) == 0 {
+		return nil, err
+	}
+	return func() error {
+		_, err := socket.Write(nil)
+		return err
+	}, err
+}
+
+// readSegmentSize returns the payload of one TCP segment on the connection's path, or 0 if that is unknown.
+func (c *connection) readSegmentSize() (size int) {
+	if socket, isRaw := c.NetConn().(*rawSocket); isRaw {
+		// These fail only on a closed socket.
+		_ = socket.raw.Control(func(descriptor uintptr) {
+			size, _ = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG)
+		})
+	}
+	return size
 }

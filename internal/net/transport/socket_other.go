@@ -2,6 +2,15 @@
 
 package transport
 
-import "net"
+import (
+	"errors"
+	"net"
+)
 
 func wrapSocket(socket net.Conn) net.Conn { return socket }
+
+func (c *connection) tryWrite([]byte) (flush func() error, err error) {
+	return nil, errors.ErrUnsupported
+}
+
+func (c *connection) readSegmentSize() int { return 0 }

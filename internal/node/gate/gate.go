@@ -41,6 +41,8 @@ type Host interface {
 	ApplyPhase(phase Phase)
 	// EstimateDelay returns how late a directive is, compared with one that has the lowest latency of its link.
 	EstimateDelay(directive *pb.Directive) time.Duration
+	// GetDelayError bounds the amount by which that estimate is too low.
+	GetDelayError() time.Duration
 	// HasThreads reports whether any thread is on this node.
 	HasThreads() bool
 	// HasMovingThreads reports whether a handover or a replay keeps any thread from its turn.

@@ -21,13 +21,13 @@ type fixture struct {
 	scheduler *scheduler.Scheduler
 	sequence  uint64
 	// confirmation belongs to the last freeze.
-	confirmation   chan struct{}
-	hasHeldOutput  bool
-	hasThreads     bool
-	reportCount    int
-	lastLimit      pb.CoalescingLimit
-	lastStatus     *pb.GateStatus
-	directiveDelay time.Duration
+	confirmation               chan struct{}
+	hasHeldOutput              bool
+	hasThreads                 bool
+	reportCount                int
+	lastLimit                  pb.CoalescingLimit
+	lastStatus                 *pb.GateStatus
+	directiveDelay, delayError time.Duration
 	// The node hosts shard 0.
 	hasUnreleasedEnvelopes bool
 	isEnvelopePending      bool
@@ -45,6 +45,8 @@ func (f *fixture) HasThreads() bool                         { return f.hasThread
 func (f *fixture) CanReport() bool                          { return !f.hasHeldOutput }
 func (f *fixture) DescribeState(*pb.Report)                 {}
 func (f *fixture) ThawCommands()                            {}
+
+func (f *fixture) GetDelayError() time.Duration { return f.delayError }
 
 func (f *fixture) EstimateDelay(*pb.Directive) time.Duration { return f.directiveDelay }
 
@@ -64,7 +66,7 @@ func runGateTest(t *testing.T, test func(*testing.T, *fixture)) {
 // runClosedGateTest is runGateTest for a gate that has had no directive.
 func runClosedGateTest(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{}
+		f := &fixture{delayError: time.Second}
 		runLocked := func(function func()) {
 			f.mu.Lock()
 			defer f.mu.Unlock()
@@ -194,4 +196,17 @@ func TestNodeThatMissedAStopReturnsToTheBuildClockUnlessAThreadCouldSeeThat(t *t
 			require.EqualValues(t, time.Second, clock.ReadNs())
 		})
 	}
+}
+
+func TestResumeIsAcknowledgedOnlyIfTheCoordinatorNeedsThat(t *testing.T) {
+	runClosedGateTest(t, func(t *testing.T, f *fixture) {
+		f.delayError = epoch.MaxClockLag / 2
+		f.sendDirective(pb.Mode_MODE_RUN, nil)
+		require.Nil(t, f.lastStatus)
+		f.gate.ApplyDirective(1, &pb.Directive{Sequence: f.sequence, Mode: pb.Mode_MODE_RUN, Breakpoints: &pb.BreakpointSet{}}, false, time.Now())
+		require.Equal(t, f.sequence, f.lastStatus.GetSequence())
+		f.delayError++
+		f.sendDirective(pb.Mode_MODE_RUN, nil)
+		require.Equal(t, f.sequence, f.lastStatus.GetSequence())
+	})
 }

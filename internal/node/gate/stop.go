@@ -79,13 +79,18 @@ func (g *Gate) ApplyDirective(term ids.Term, directive *pb.Directive, hostsStep 
 			g.beginDeliveryRound(effects.DeliveryRound)
 		}
 	}
-	if effects.GateStatus != nil {
+	if effects.GateStatus != nil && g.needsAcknowledgement(directive) {
 		effects.GateStatus.ClockNs = g.config.Clock.ReadNs()
 		g.config.SendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_GateStatus{GateStatus: effects.GateStatus}})
 	}
 	g.sendStopRequest(effects.StopRequest)
 	g.sendStepBlocked(effects.StepBlocked)
 	g.AdvanceStop()
+}
+
+// needsAcknowledgement is false for a plain directive to run, unless the coordinator may have to correct the clock that it has set.
+func (g *Gate) needsAcknowledgement(directive *pb.Directive) bool {
+	return directive.Mode != pb.Mode_MODE_RUN || directive.Breakpoints != nil || g.config.Host.GetDelayError() > epoch.MaxClockLag/2
 }
 
 // estimateReading returns the present reading of the build clock, which has advanced since a directive to run was sent.

@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// maxClockLag is the lag of a node's clock, as it appears after a round trip, above which the node gets a new reading.
-	maxClockLag = 50 * time.Millisecond
+	// MaxClockLag is the lag of a node's clock, as it appears after a round trip, above which the node gets a new reading.
+	MaxClockLag = 50 * time.Millisecond
 	// maxHitClockLag bounds how far the reading in a directive is behind the estimate. It is well below the lead that a node drops.
-	maxHitClockLag = 2 * maxClockLag
+	maxHitClockLag = 2 * MaxClockLag
 	// maxClockCorrectionCount ends the corrections on a link whose round trip is longer than that.
 	maxClockCorrectionCount = 5
 )
@@ -38,7 +38,7 @@ func (c *buildClock) stopAt(now time.Time) { *c = buildClock{baseNs: c.readNs(no
 // coordinator's estimate is time that the hit's node has spent in a stop, which must not make timeouts fire on the others.
 // A lag above maxHitClockLag is the delay of the request or of a resume, which must not set their clocks back.
 func (c *Coordinator) limitHitClock(hitClockNs int64, now time.Time) int64 {
-	if readingNs := c.clock.readNs(now); hitClockNs-readingNs > int64(maxClockLag) || readingNs-hitClockNs > int64(maxHitClockLag) {
+	if readingNs := c.clock.readNs(now); hitClockNs-readingNs > int64(MaxClockLag) || readingNs-hitClockNs > int64(maxHitClockLag) {
 		return readingNs
 	}
 	return hitClockNs
@@ -47,7 +47,7 @@ func (c *Coordinator) limitHitClock(hitClockNs int64, now time.Time) int64 {
 // correctClock repeats a directive to run whose delay the node may have underestimated, as in a new session.
 func (c *Coordinator) correctClock(m *member, status *pb.GateStatus, now time.Time) {
 	isRunning := m.mode == pb.Mode_MODE_RUN && status.Sequence >= m.modeSequence && !status.HasHits && !m.isClient()
-	if isRunning && c.clock.readNs(now)-status.ClockNs > int64(maxClockLag) && m.clockCorrectionCount < maxClockCorrectionCount {
+	if isRunning && c.clock.readNs(now)-status.ClockNs > int64(MaxClockLag) && m.clockCorrectionCount < maxClockCorrectionCount {
 		m.clockCorrectionCount++
 		c.directMembers([]*member{m}, now)
 	}
