@@ -206,7 +206,10 @@ func (p *pool) waitForMembers() {
 			return fmt.Errorf("the controllers are %v", controllers)
 		}
 		nodes, err := p.client.ListNodes(ctx)
-		isUnhealthy := func(n *pb.NodeStatus) bool { return n.Health != pb.NodeHealth_NODE_HEALTH_ALIVE || n.Impairment != nil }
+		// The record of an agent that has left is still listed as alive for a moment.
+		isUnhealthy := func(n *pb.NodeStatus) bool {
+			return n.Health != pb.NodeHealth_NODE_HEALTH_ALIVE || n.Impairment != nil || n.Record.Departure != pb.Departure_DEPARTURE_UNSPECIFIED
+		}
 		if err == nil && (len(nodes) < len(p.nodes)+len(p.routers) || slices.ContainsFunc(nodes, isUnhealthy)) {
 			return fmt.Errorf("the nodes are %v", nodes)
 		}
