@@ -187,10 +187,13 @@ func (x *CommandTarget) GetNode() ids.Node {
 }
 
 type InspectCommandsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
-	Targets       []*CommandTarget       `protobuf:"bytes,2,rep,name=targets" json:"targets,omitempty"`
-	Detail        NativeDetail           `protobuf:"varint,3,opt,name=detail,enum=allstop.v1.NativeDetail" json:"detail,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Build   ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	Targets []*CommandTarget       `protobuf:"bytes,2,rep,name=targets" json:"targets,omitempty"`
+	Detail  NativeDetail           `protobuf:"varint,3,opt,name=detail,enum=allstop.v1.NativeDetail" json:"detail,omitempty"`
+	// If set, the stream ends with the error of a QueryThread in this epoch. The nodes know no epochs, but if that query
+	// still succeeds after their answers, they have answered during the stop.
+	Epoch         ids.Epoch `protobuf:"varint,4,opt,name=epoch" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +247,13 @@ func (x *InspectCommandsRequest) GetDetail() NativeDetail {
 		return x.Detail
 	}
 	return NativeDetail_NATIVE_DETAIL_UNSPECIFIED
+}
+
+func (x *InspectCommandsRequest) GetEpoch() ids.Epoch {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // NativeCommand does not change during a stop. Its texts come from the command, and may hold control characters.
@@ -919,11 +929,12 @@ const file_allstop_v1_native_proto_rawDesc = "" +
 	"allstop.v1\";\n" +
 	"\rCommandTarget\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\tR\x04node\"\x95\x01\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\"\xab\x01\n" +
 	"\x16InspectCommandsRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x123\n" +
 	"\atargets\x18\x02 \x03(\v2\x19.allstop.v1.CommandTargetR\atargets\x120\n" +
-	"\x06detail\x18\x03 \x01(\x0e2\x18.allstop.v1.NativeDetailR\x06detail\"\xf7\x03\n" +
+	"\x06detail\x18\x03 \x01(\x0e2\x18.allstop.v1.NativeDetailR\x06detail\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xf7\x03\n" +
 	"\rNativeCommand\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +

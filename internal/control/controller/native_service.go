@@ -131,22 +131,29 @@ func (g *nativeGateway) InspectCommands(request *pb.InspectCommandsRequest, stre
 		return err
 	}
 	send := authorizeStream(g.controller, access, stream.Send)
-	isAnswered := map[uint32]bool{}
+	isAnswered, describedThread := map[uint32]bool{}, uint32(0)
 	sendAnswer := func(answer nodeInspection) error {
 		for _, command := range answer.commands {
-			isAnswered[command.Thread] = true
+			if isAnswered[command.Thread] = true; command.Error == "" && (describedThread == 0 || command.Thread < describedThread) {
+				describedThread = command.Thread
+			}
 			if err := send(command); err != nil {
 				return err
 			}
 		}
 		return nil
 	}
-	if err := g.controller.inspectCommands(stream.Context(), request, sendAnswer); err != nil || access.coordinator == nil {
-		return err
+	err = g.controller.inspectCommands(stream.Context(), request, sendAnswer)
+	if err == nil && access.coordinator != nil {
+		// A thread that no node has answered for may have a command on the client, even a failed one whose call has returned.
+		request.Targets = slices.DeleteFunc(request.Targets, func(target *pb.CommandTarget) bool { return isAnswered[target.Thread] })
+		err = sendAnswer(nodeInspection{commands: access.coordinator.InspectClientCommands(stream.Context(), request)})
 	}
-	// A thread that no node has answered for may have a command on the client, even a failed one whose call has returned.
-	request.Targets = slices.DeleteFunc(request.Targets, func(target *pb.CommandTarget) bool { return isAnswered[target.Thread] })
-	return sendAnswer(nodeInspection{commands: access.coordinator.InspectClientCommands(stream.Context(), request)})
+	if err == nil && request.Epoch != 0 && describedThread != 0 {
+		query := &pb.Query{Thread: describedThread, Root: &pb.Query_Command{Command: true}}
+		_, err = (&debugService{controller: g.controller}).QueryThread(stream.Context(), &pb.QueryThreadRequest{Build: request.Build, Epoch: request.Epoch, Query: query})
+	}
+	return err
 }
 
 // locateCommand returns a connection to the node that has the command of start, and sets the target's node.

@@ -32,20 +32,18 @@ func (s *Stop) ListCommands(ctx context.Context, threads []*Thread, detail pb.Na
 	if s.dump != nil {
 		return s.selectDumpCommands(request.Targets), nil
 	}
-	if commands, err = InspectCommands(ctx, s.caller, request); err != nil {
-		return nil, err
-	}
-	// The nodes know no epochs. If a query of this stop still succeeds, they have answered during it.
-	if index := slices.IndexFunc(commands, func(command *pb.NativeCommand) bool { return command.Error == "" }); index >= 0 {
-		_, err = s.queryNode(ctx, &pb.Query{Thread: commands[index].Thread, Root: &pb.Query_Command{Command: true}})
-	}
+	err = s.callInEpoch(ctx, func(id revisionID) (err error) {
+		request.Epoch = id.epoch
+		commands, err = InspectCommands(ctx, s.caller, request)
+		return err
+	})
 	return commands, err
 }
 
 // InspectCommands returns what the nodes have now, sorted by thread.
 func InspectCommands(ctx context.Context, caller Caller, request *pb.InspectCommandsRequest) (commands []*pb.NativeCommand, err error) {
 	err = caller.CallBuild(ctx, request.Build, func(ctx context.Context, connection grpc.ClientConnInterface) error {
-		stream, err := pb.NewNativeServiceClient(connection).InspectCommands(ctx, request)
+		stream, err := pb.NewNativeServiceClient(connection).InspectCommands(ctx, request, transport.CompressCall)
 		if err == nil {
 			commands, err = transport.ReceiveAll(stream)
 		}

@@ -130,8 +130,10 @@ func (s *siteSearch) addSite(address uint64, unit *unitIndex, scope *scope, row 
 // addSymbols adds the first instruction of each selected function that has no site yet.
 func (s *siteSearch) addSymbols(isSelected func(name []byte) bool) {
 	table := s.module.getSymbols()
-	for _, symbol := range table.functions {
-		if isSelected(table.getName(symbol)) && !slices.ContainsFunc(s.Sites, func(site Site) bool { return site.Address-symbol.Value < symbol.Size }) {
+	selected := slices.DeleteFunc(slices.Clone(table.functions), func(symbol elf.Sym64) bool { return !isSelected(table.getName(symbol)) })
+	slices.SortFunc(selected, compareAddresses)
+	for _, symbol := range selected {
+		if !slices.ContainsFunc(s.Sites, func(site Site) bool { return site.Address-symbol.Value < symbol.Size }) {
 			s.addSite(symbol.Value, nil, nil, dwarf.LineEntry{})
 		}
 	}

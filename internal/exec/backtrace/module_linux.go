@@ -18,6 +18,8 @@ type module struct {
 	// getExceptionFrames and getDebugFrames return the entries of .eh_frame and of .debug_frame.
 	getExceptionFrames, getDebugFrames func() frame.FrameDescriptionEntries
 	getSymbols                         func() symbolTable
+	// symbolLookupCount counts the calls of findNearestFunctions.
+	symbolLookupCount int
 	// getDebugInfo returns nil if there is none.
 	getDebugInfo func() *debugInfo
 }

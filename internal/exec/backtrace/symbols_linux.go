@@ -12,7 +12,7 @@ import (
 
 // symbolTable holds the functions of a module. Unlike elf.File.Symbols, it decodes only the names that a stack needs.
 type symbolTable struct {
-	// functions is sorted by address.
+	// functions is in the order of the file until findNearestFunctions sorts it.
 	functions []elf.Sym64
 	// resolvers has the indirect functions, whose code only chooses an implementation.
 	resolvers []elf.Sym64
@@ -38,7 +38,6 @@ func readSymbols(file, debugFile *mappedFile) symbolTable {
 			table.resolvers = append(table.resolvers, symbol)
 		}
 	}
-	slices.SortFunc(table.functions, func(a, b elf.Sym64) int { return cmp.Compare(a.Value, b.Value) })
 	return table
 }
 
@@ -49,21 +48,48 @@ func (t symbolTable) getName(symbol elf.Sym64) []byte {
 	return name
 }
 
+// scansPerSort scans of a symbol table take about as long as its sort. Most stacks need fewer.
+const scansPerSort = 128
+
+func compareAddresses(a, b elf.Sym64) int { return cmp.Compare(a.Value, b.Value) }
+
+// findNearestFunctions returns the symbols of the last function that starts at or before address.
+func (m *module) findNearestFunctions(address uint64) (aliases []elf.Sym64) {
+	functions := m.getSymbols().functions
+	if m.symbolLookupCount++; m.symbolLookupCount == scansPerSort {
+		slices.SortFunc(functions, compareAddresses)
+	}
+	if m.symbolLookupCount >= scansPerSort {
+		end := sort.Search(len(functions), func(index int) bool { return functions[index].Value > address })
+		return functions[sort.Search(end, func(index int) bool { return functions[index].Value == functions[end-1].Value }):end]
+	}
+	// The distance from a later function wraps around, so the loop has one comparison, which is rarely true.
+	distance := address
+	for index := range functions {
+		if symbol := &functions[index]; address-symbol.Value <= distance {
+			if address-symbol.Value < distance {
+				distance, aliases = address-symbol.Value, aliases[:0]
+			}
+			aliases = append(aliases, *symbol)
+		}
+	}
+	return aliases
+}
+
 // findFunction returns "" if no symbol covers address. Of several names it takes an exported one if possible, and of those the shortest.
 func (m *module) findFunction(address uint64) string {
 	table := m.getSymbols()
-	end := sort.Search(len(table.functions), func(index int) bool { return table.functions[index].Value > address })
-	if end == 0 {
+	aliases := m.findNearestFunctions(address)
+	if len(aliases) == 0 {
 		return ""
 	}
-	start := sort.Search(end, func(index int) bool { return table.functions[index].Value == table.functions[end-1].Value })
 	getRank := func(symbol elf.Sym64) int {
 		if elf.ST_BIND(symbol.Info) == elf.STB_LOCAL {
 			return 1<<20 + len(table.getName(symbol))
 		}
 		return len(table.getName(symbol))
 	}
-	best := slices.MinFunc(table.functions[start:end], func(a, b elf.Sym64) int {
+	best := slices.MinFunc(aliases, func(a, b elf.Sym64) int {
 		return cmp.Or(getRank(a)-getRank(b), bytes.Compare(table.getName(a), table.getName(b)))
 	})
 	if address-best.Value >= best.Size {

@@ -179,7 +179,8 @@ func RunProcess() error {
 		return err
 	}
 	runtime.LockOSThread()
-	if err := kernel.LowerPriority(unix.Gettid(), kernel.PriorityNormal); err != nil {
+	// A person or a held process waits for the answer. At the lowest priority, each busy command would take up to nine times its share.
+	if err := kernel.LowerPriority(unix.Gettid(), kernel.PriorityLightUser); err != nil {
 		return err
 	}
 	openMissingFile := func(path string) *os.File { return requestMissingFile(socket, path) }
