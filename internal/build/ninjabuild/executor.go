@@ -27,7 +27,7 @@ type Executor interface {
 	// each regeneration of the manifest, and then one for the targets.
 	BeginPlan(ctx context.Context, plan *Plan) error
 	// ChooseQueue is called once for each job, on the engine's goroutine, when all that it needs has been released. The job has no
-	// DiscoveredInputs and StartTime yet.
+	// Command, DiscoveredInputs and StartTime yet.
 	ChooseQueue(job *Job) Queue
 	// GetRemoteCapacity returns how many jobs of RemoteQueue may hold a slot, at least 1. It is asked before each start.
 	GetRemoteCapacity() int

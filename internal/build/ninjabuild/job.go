@@ -67,7 +67,7 @@ func (r *jobRun) getInputTime() int64 {
 
 func (r *scheduler) newJobRun(t *task) *jobRun {
 	run := &jobRun{prerequisitesFinished: make(chan struct{}), abandoned: make(chan struct{}), job: Job{
-		Edge: t.Edge, Command: t.GetVariable("command"), Outputs: ninja.ListPaths(t.Outputs),
+		Edge: t.Edge, Outputs: ninja.ListPaths(t.Outputs),
 		Depfile: t.GetPathVariable("depfile"), ResponseFile: t.GetPathVariable("rspfile"), ResponseFileContent: t.GetVariable("rspfile_content"),
 		UsesConsole: t.UsesConsole(), IsRestat: t.IsRestat(), CriticalPath: t.CriticalPath, Reason: r.edges[t.Index].reason,
 	}}
@@ -111,6 +111,10 @@ func (r *scheduler) newJobRun(t *task) *jobRun {
 // startJob starts a task that has its slots, or resumes one that has waited in a queue again.
 func (r *scheduler) startJob(t *task) error {
 	run, job := t.run, &t.run.job
+	if run.startTime.IsZero() {
+		// Nearly all edges of a large plan are ready at once, and their commands would be most of the heap.
+		job.Command = t.GetVariable("command")
+	}
 	if t.queue == LocalQueue && !r.IsDryRun {
 		if err := r.prepareLocalCommand(t); err != nil {
 			return err

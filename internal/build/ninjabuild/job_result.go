@@ -135,6 +135,7 @@ func (r *scheduler) finishJob(t *task) error {
 func (r *jobRun) discardResult() {
 	r.result, r.discovered, r.outputs, r.versions = &Result{ExitCode: r.result.ExitCode}, nil, nil, nil
 	r.includeDirectories, r.encodedIncludePath, r.sources, r.isGeneratedInput = nil, nil, nil, nil
+	r.job.Command, r.job.ResponseFileContent, r.job.Argv, r.job.Inputs, r.job.OrderOnlyInputs, r.job.DiscoveredInputs = "", "", nil, nil, nil, nil
 }
 
 // logJob writes .ninja_log last, so that the edge is out of date if the process is killed before all is written.

@@ -68,9 +68,9 @@ type jobRun struct {
 }
 
 // classifyJob returns jobRun.command and jobRun.localRest.
-func (b *ninjaBuild) classifyJob(job *ninjabuild.Job) (command commandclassifier.Command, localRest string) {
+func (b *ninjaBuild) classifyJob(job *ninjabuild.Job, text string) (command commandclassifier.Command, localRest string) {
 	request := commandclassifier.Request{
-		Command: job.Command, ResponseFile: job.ResponseFile, ResponseContent: job.ResponseFileContent,
+		Command: text, ResponseFile: job.ResponseFile, ResponseContent: job.ResponseFileContent,
 		HasPrecompiledInput: slices.ContainsFunc(job.Inputs, commandclassifier.IsPrecompiledFile),
 	}
 	if command = b.classifier.ClassifyCommand(request); !command.IsRemote() {
@@ -83,7 +83,7 @@ func (b *ninjaBuild) classifyJob(job *ninjabuild.Job) (command commandclassifier
 		return commandclassifier.Command{LocalReason: "it is in the console pool", Program: command.Program}, ""
 	case job.Edge.HasVariable("generator"):
 		return commandclassifier.Command{LocalReason: "it is a generator", Program: command.Program}, ""
-	case command.IsRemote() && (len(job.Command) >= MaxCommandSize || !utf8.ValidString(job.Command)):
+	case command.IsRemote() && (len(text) >= MaxCommandSize || !utf8.ValidString(text)):
 		return commandclassifier.Command{LocalReason: "its command is too long, or not UTF-8", Program: command.Program}, ""
 	}
 	return command, localRest
@@ -115,7 +115,7 @@ func (b *ninjaBuild) RunJob(ctx context.Context, job *ninjabuild.Job) (*ninjabui
 	b.runMutex.Unlock()
 	defer r.unregisterJob(ctx)
 	defer b.omission.trackJob(r)()
-	r.command, r.localRest = b.classifyJob(job)
+	r.command, r.localRest = b.classifyJob(job, job.Command)
 	r.startTime, job.HoldsDependents = b.Clock.ReadTime(), job.HoldsDependents || r.localRest != ""
 	if r.DeclaredPaths = describeCommand(job); job.ResponseFile != "" {
 		responsePath := r.ResolvePath(job.ResponseFile)

@@ -57,7 +57,7 @@ type ruleHistory map[*ninja.Rule]int
 func (r *jobRun) findLocalReason() string {
 	rule := r.job.Edge.Rule
 	if r.job.UsesConsole || r.build.ruleHistory[rule] < trustedRunLength {
-		if command, _ := r.build.classifyJob(r.job); !command.IsRemote() {
+		if command, _ := r.build.classifyJob(r.job, r.job.Edge.GetVariable("command")); !command.IsRemote() {
 			r.build.ruleHistory[rule] = 0
 			return command.LocalReason
 		}
