@@ -202,6 +202,8 @@ These describe designs that have been replaced. Their measurements explain why.
 | [replay-task](replay-task.md) | Logged positions, so that no stop waits for a replay, and a memory budget for replays |
 | [native-breakpoints](native-breakpoints.md) | Breakpoints in native code |
 | [shown-crashes](shown-crashes.md) | The result of a command whose run is lost after the stop at its crash |
+| [optimized-code](optimized-code.md) | Where breakpoints, values and steps differed from GDB's in optimized programs |
+| [interrupted-writes](interrupted-writes.md) | Writes that a breakpoint or a stop had shortened |
 | [first-failure](first-failure.md) | Stops at crashes, core files without a second run, and repeated tests |
 | [forced-sigtrap](forced-sigtrap.md) | Traps that keep a program's mask and handler of `SIGTRAP` |
 | [native-steps](native-steps.md) | Steps and logpoints in native code, and hits that come together |
