@@ -11,6 +11,8 @@ Each full run of `.ci/run` on a quiet host of 32 cores failed one or two tests o
 |---|---|---|
 | `TestRetryDoesNotMeetTheProcessesOfATimedOutRun` | Its Perl script had `"\0NAME"` with a random name. A leading digit, as in 6 of 32 names, made that an octal escape, so the retry bound a file and left it behind. | `chr(0)`. It had failed 39 of 192 copies. I first suspected a process that outlives its kill, and then a timeout that races with the start; the log of one failure settled it. |
 | `TestEdgeWaitsWhileNoRegisteredNodeHasItsLabels` | It assumed an order of two messages | See the review below. |
+| The benchmarks that pause a Ninja build: `thread 1 has ended or does not exist`, twice | A defect of the product. A pause can follow the end of the last thread, and the adapter then announced `main` but refused its stack (from reading). | The announced thread has a label frame. `TestAnnouncedThreadHasAStackInAStopWithoutThreads` fails without that. |
+| `TestCompilationInTheServerOfSccacheFollowsItsDepfile` hung | `sccache --start-server` 0.4.0-pre.6 starts its server before it listens for the server's report. Delaying its `bind` with `strace` gave the same hang. | The test runs the server in the foreground, and waits for its port. 40 of 40 runs passed. |
 | Silent controllers and nodes, and partial stops, in tests with `StartPool` on a busy host | See the next section | Each package and each such daemon has its own session. |
 
 ## One scheduler group for all packages

@@ -75,9 +75,12 @@ func TestCompilationInTheServerOfSccacheFollowsItsDepfile(t *testing.T) {
 	}
 	runInModes(t, []mode{underNinja, withoutPool}, func(t *testing.T, p *project) {
 		p.installLauncher("sccache")
-		p.writeFile("sccache.toml", "server_startup_timeout_ms = 600000\n")
+		p.writeFile("sccache.toml", "")
 		p.environment = append(p.environment, "SCCACHE_DIR="+p.getPath("storage"), "SCCACHE_CONF="+p.getPath("sccache.toml"))
-		p.wrapper = []string{"unshare", "--map-root-user", "--net", "sh", "-ec", `ip link set lo up; sccache --start-server; trap 'sccache --stop-server' EXIT; "$@"`, "sh"}
+		// With --start-server, the server exits if it is ready before its parent listens for that news. 1082 is its port, and 0A is LISTEN.
+		const script = `ip link set lo up; SCCACHE_START_SERVER=1 SCCACHE_NO_DAEMON=1 sccache &
+			until grep -q ':1082 .* 0A ' /proc/net/tcp; do kill -0 $!; sleep 0.02; done; trap 'sccache --stop-server; wait' EXIT; "$@"`
+		p.wrapper = []string{"unshare", "--map-root-user", "--net", "sh", "-ec", script, "sh"}
 		p.writeFile("header.h", "")
 		p.addIncbinEdge("sccache gcc -include ../header.h")
 		require.Regexp(t, `Cache misses +1\n`, p.requireBuild())
