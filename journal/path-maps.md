@@ -29,3 +29,11 @@ Hits among the compilations of a second checkout, under another name or parent, 
 | Pixman | Meson | 73 of 73 | 0 |
 
 Pixman had 33 hits until `-fopenmp` was listed as safe. Clang's misses use `assert`, whose `__PRETTY_FUNCTION__` can hold a path.
+
+## What an independent model found
+
+Ten layouts under GCC and Clang, with one user's credentials, gave the bytes of a local mapped build, also after hits from another checkout. Alternating the flag and the tool left no stale object.
+A checkout that is reached through a link is not mapped, because the flags have its real path.
+
+A breakpoint by absolute path never hit in a file of Clang that has no parent in common with the directory of its compilation, as with `/src` and `/build`, with or without the flag. Go's `debug/dwarf` joins even an absolute name of DWARF 5 to its directory.
+The unit's own name now corrects that (`TestAbsolutePathMatchesInAUnitOfClangFromAnotherDirectory`). A skeleton of split DWARF has no such name, which was not tried.

@@ -69,6 +69,17 @@ func TestPathOfTheEditorMatchesAfterAnAbsolutePrefixMap(t *testing.T) {
 	}
 }
 
+// Clang keeps the absolute name of a source that has no parent in common with the directory of the compilation.
+func TestAbsolutePathMatchesInAUnitOfClangFromAnotherDirectory(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "ninja", "clang++")
+	directory := writeParserProject(t)
+	runScript(t, directory, `sed -i "s,c++ -g -pthread ,clang++ -gdwarf-5 -pthread -fdebug-compilation-dir=/build $PWD/," build.ninja`)
+	output := debugInTerminal(t, harness.BorrowCluster(t).NewCommand("debug", directory+"/build.ninja"), "tbreak "+directory+"/src/parser.cc:9\nrun\ncontinue\n")
+	harness.RequireInOrder(t, output, "parse at ", "succeeded")
+	require.NotContains(t, output, "/build/")
+}
+
 func TestBreakpointsAndStepsInEachLanguageAndInLoadedLibraries(t *testing.T) {
 	t.Parallel()
 	const loader = `#include <dlfcn.h>

@@ -107,9 +107,13 @@ func (d *debugInfo) findLocations(address uint64) []location {
 
 // getSourcePath returns the path of a file of the line table of unit, or "" if that is nil.
 func getSourcePath(unit *dwarf.Entry, file *dwarf.LineFile) string {
+	unitName, _ := unit.Val(dwarf.AttrName).(string)
 	switch directory, _ := unit.Val(dwarf.AttrCompDir).(string); {
 	case file == nil:
 		return ""
+	case path.IsAbs(unitName) && file.Name == path.Join(directory, unitName):
+		// In DWARF 5, package dwarf joins even an absolute name to its directory. Clang writes such a name for the unit's own file.
+		return path.Clean(unitName)
 	case path.IsAbs(file.Name) || !path.IsAbs(directory):
 		return path.Clean(file.Name)
 	default:
