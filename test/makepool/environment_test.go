@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
+	"allstop/test/harness/knownbug"
 )
 
 func (p *project) writeScript(name, content string) {
@@ -30,6 +31,26 @@ func TestRecordedCompilerOutlastsAChangeOfPath(t *testing.T) {
 	result := p.runMake()
 	require.Equal(t, "cross\n", result.RequireSuccess(t))
 	require.Equal(t, map[string]string{"unit.o": "node"}, listLocations(result.Stderr), result.Stderr)
+}
+
+func TestToolIsFoundBesideTheCompiler(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, harness.BorrowCluster(t), map[string]string{"Makefile": "all:\n>@test -e \"$$(dirname \"$$(command -v cc)\")/ar\"; echo $$?\n"})
+	plain := exec.Command("make", "-s")
+	plain.Dir = p.directory
+	expected := harness.RunCommand(t, plain).RequireSuccess(t)
+	if expected != "0\n" {
+		t.Skip("ar is not in the directory of cc")
+	}
+	knownbug.ExpectFailure(t, "make-1", expected, p.runMake().RequireSuccess(t))
+}
+
+func TestSourceCanIncludeTheStandardInput(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, harness.BorrowCluster(t), map[string]string{
+		"Makefile": "all:\n>@echo 'int included;' | $(CC) -E unit.c -o unit.i; grep -c included unit.i; true\n", "unit.c": "#include \"/dev/stdin\"\n",
+	})
+	require.Equal(t, "1\n", p.runMake().RequireSuccess(t))
 }
 
 func TestCcacheNoticesANewCompilerBehindItsLink(t *testing.T) {

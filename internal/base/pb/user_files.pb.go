@@ -557,10 +557,11 @@ type FileHints struct {
 	// A hash of the content of the declared inputs, which selects among the entries of the cache.
 	InputHash uint64 `protobuf:"fixed64,10,opt,name=input_hash,json=inputHash" json:"input_hash,omitempty"`
 	// As in userfiles.JobConfig.
-	IsTest        bool `protobuf:"varint,20,opt,name=is_test,json=isTest" json:"is_test,omitempty"`
-	IsLookupOnly  bool `protobuf:"varint,21,opt,name=is_lookup_only,json=isLookupOnly" json:"is_lookup_only,omitempty"`
-	HasClientSlot bool `protobuf:"varint,22,opt,name=has_client_slot,json=hasClientSlot" json:"has_client_slot,omitempty"`
-	IsAction      bool `protobuf:"varint,50,opt,name=is_action,json=isAction" json:"is_action,omitempty"`
+	IsTest               bool `protobuf:"varint,20,opt,name=is_test,json=isTest" json:"is_test,omitempty"`
+	IsLookupOnly         bool `protobuf:"varint,21,opt,name=is_lookup_only,json=isLookupOnly" json:"is_lookup_only,omitempty"`
+	HasClientSlot        bool `protobuf:"varint,22,opt,name=has_client_slot,json=hasClientSlot" json:"has_client_slot,omitempty"`
+	IsAction             bool `protobuf:"varint,50,opt,name=is_action,json=isAction" json:"is_action,omitempty"`
+	HasClientDescriptors bool `protobuf:"varint,53,opt,name=has_client_descriptors,json=hasClientDescriptors" json:"has_client_descriptors,omitempty"`
 	// Set with is_test.
 	TestOptions *TestOptions `protobuf:"bytes,30,opt,name=test_options,json=testOptions" json:"test_options,omitempty"`
 	// That of the directory of a compilation's source, in which the compiler looks first.
@@ -702,6 +703,13 @@ func (x *FileHints) GetHasClientSlot() bool {
 func (x *FileHints) GetIsAction() bool {
 	if x != nil {
 		return x.IsAction
+	}
+	return false
+}
+
+func (x *FileHints) GetHasClientDescriptors() bool {
+	if x != nil {
+		return x.HasClientDescriptors
 	}
 	return false
 }
@@ -1856,7 +1864,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x06hashes\x18\x02 \x03(\aR\x06hashes\"H\n" +
 	"\rInvalidations\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12!\n" +
-	"\frecent_paths\x18\x02 \x03(\tR\vrecentPaths\"\xbf\x05\n" +
+	"\frecent_paths\x18\x02 \x03(\tR\vrecentPaths\"\xf5\x05\n" +
 	"\tFileHints\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05umask\x18\x02 \x01(\rR\x05umask\x12*\n" +
@@ -1874,7 +1882,8 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\ais_test\x18\x14 \x01(\bR\x06isTest\x12$\n" +
 	"\x0eis_lookup_only\x18\x15 \x01(\bR\fisLookupOnly\x12&\n" +
 	"\x0fhas_client_slot\x18\x16 \x01(\bR\rhasClientSlot\x12\x1b\n" +
-	"\tis_action\x182 \x01(\bR\bisAction\x12:\n" +
+	"\tis_action\x182 \x01(\bR\bisAction\x124\n" +
+	"\x16has_client_descriptors\x185 \x01(\bR\x14hasClientDescriptors\x12:\n" +
 	"\ftest_options\x18\x1e \x01(\v2\x17.allstop.v1.TestOptionsR\vtestOptions\x120\n" +
 	"\afilters\x18\v \x03(\v2\x16.allstop.v1.NameFilterR\afilters\x12-\n" +
 	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"\x84\x04\n" +

@@ -128,7 +128,7 @@ func (c *compilation) runOnPool(ctx context.Context) (response compilelauncher.R
 
 func (c *compilation) describeFiles() userfiles.JobConfig {
 	config := remotecompile.DescribeCommand(c.command, c.request.Directory, keyvalue.FormatEntries(c.variables))
-	config.IsAction = true
+	config.IsAction, config.HasClientDescriptors = true, true
 	if slices.Contains(c.request.Argv, "-MD") || slices.Contains(c.request.Argv, "-MMD") {
 		config.Depfile = findFlagValue(c.request.Argv, "-MF")
 	}

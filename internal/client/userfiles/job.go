@@ -49,6 +49,8 @@ type JobConfig struct {
 	IsTest bool
 	// IsAction is set for an action of the Remote Execution API. Its stdout and stderr stay apart, and it reports what it has written if it fails.
 	IsAction bool
+	// HasClientDescriptors is set if the command would inherit descriptors on the client. It fails on a node if it opens one by a path.
+	HasClientDescriptors bool
 	// TestOptions is set with IsTest.
 	TestOptions *pb.TestOptions
 	// TemporaryDirectories have no links. The command may create paths in them, although it may not read those that exist.
@@ -111,6 +113,7 @@ func (j *Job) EncodeHints() ([]byte, error) {
 		Platform: runtime.GOOS + "/" + runtime.GOARCH, Umask: s.umask, Roots: s.roots, BuildDirectory: strings.ToValidUTF8(s.buildDirectory, ""),
 		UsesFileTimes: config.UsesFileTimes, IsRelocatable: config.IsRelocatable, PreprocessorArgv: config.PreprocessorArgv,
 		IsTest: config.IsTest, IsAction: config.IsAction, TestOptions: config.TestOptions, IsLookupOnly: config.IsLookupOnly, HasClientSlot: config.HasClientSlot,
+		HasClientDescriptors: config.HasClientDescriptors,
 	}
 	isHinted := map[*pathNode]bool{}
 	addFact := func(node *pathNode, fact *pb.FileFact) {

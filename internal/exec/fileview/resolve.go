@@ -335,6 +335,8 @@ func (s *Session) addChild(parent *entry, name, remainingPath string) (e *entry,
 		if target, isLink := strings.CutPrefix(e.hostState, linkState); isLink {
 			e.link = target
 		}
+	case s.userFiles != nil && s.userFiles.Hints.HasClientDescriptors && (name == "fd" && filetree.IsWithin(parent.path, "/proc") || e.path == "/dev/tty"):
+		return nil, &InputError{Path: e.path, cause: errors.New("a node lacks the descriptors and the terminal of the command")}
 	case s.tracer != nil && parent.path == "/dev/shm":
 		return nil, &InputError{Path: e.path, cause: errors.New("a node has its own /dev/shm, in which the user's files would seem absent")}
 	default:
