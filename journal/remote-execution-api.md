@@ -56,3 +56,10 @@ These are single runs on one overloaded host, on local pools with two slots for 
 | Bazel 7.7.1, seven tests of Abseil 20230125.3 with GoogleTest 1.12.1: 242 actions on four nodes. A pause of five minutes, during which one node was killed. | All tests passed, as locally, and all 184 objects, shared libraries and test programs equalled those of a local build. Six tests ran on the client, because this preceded the rule about NUMA. |
 | The same after `bazel clean` and a restart of the pool, with that rule | 185 cache hits, 57 actions on nodes and none on the client, with the same outputs and verdicts |
 | Bazel 9.0.0, a library, a program, a generated header and a test | The same programs and verdict as locally |
+
+## What an independent model found
+
+While any action ran on the client, one that had read or appended to its own output ran there again, under a rule for files that Ninja's edges share. Actions share none (`TestLocalActionMovesNoOtherActionToTheClient`).
+
+With Bazel 7.7.1 and 9.0.0 on a workspace of 26 actions, these gave the right outputs and verdicts: a tool changed with its size and time kept, a pause longer than a test's timeout, a drain, two invocations at once, and an interrupt.
+So did the removal of all blobs during a build. Removing the whole directory `reapi` during one fails it.

@@ -46,7 +46,16 @@ json-c removes an earlier output and copies a file of the same name there, which
 | Link counts (clients-30), owners (clients-38), inodes of existing files, `d_ino`, `getppid` (clients-43) | Fixed | `TestValueOfANodeMakesNoFailingTestPass`, and `TestTestSeesTheFileStatusesOfItsClient` on three kinds of node |
 | The number of a pid, and the parent 1 that `/proc` shows | Equal to the oracle: `ctest` gives either verdict, depending on its PID namespace. | `TestCTestGivesEitherVerdictForTheNumberOfAProcess` |
 | The inode number of a new file | Equal to the oracle | `TestCTestGivesEitherVerdictForTheInodeNumberOfANewFile` |
-| The inode number of an output, from one test to the next | Impossible, not reviewed yet | |
+| The inode number of an output, from one test to the next | Open, as [values-1](bugs/values-1.md) | `TestOutputKeepsItsInodeNumberBetweenTests` is expected to fail |
 
 **Two runs that look alike.** A program writes a file, calls `fstat` on it, and saves a hash. In one run the hash covers `st_ino`, and a later test passes only if that number has changed. In the other it covers `st_size`.
 Their calls are equal, but only the first needs the client, because no call chooses the inode of the file that the client installs. The C library calls `fstat` on every stream, so the safe side would move every test that writes a file.
+
+## Review by an independent model
+
+**That impossibility does not hold.** The two runs look alike, but they do not need different answers. No call chooses an inode number, but the client can create an empty file in its staging area first,
+let the agent answer with that file's number, and later fill it and rename it to the output. That is right for both runs, and moves no test. A changed file that already exists would have to be written in place.
+The case is rare, since it needs one test to record the number of its output and another to compare it.
+
+**The change to `TestFileOfAnotherUserInTheProjectKeepsItsOwner` is as strict.** The old test failed if a node showed the file as the user's own, and allowed a move to the client.
+With the negated script such a node fails the test, which then runs on the client, so "2 ran on nodes" fails. The new test also rules out the move.
