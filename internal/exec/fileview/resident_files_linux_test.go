@@ -46,6 +46,9 @@ func TestResidentFileIsReadAgainAfterAWriteOrAnEviction(t *testing.T) {
 		require.False(t, readPageEntries(int(table.Fd()), getMapping()), offset)
 	}
 	waitUntilResident()
+	require.NoError(t, unix.Madvise(getMapping(), unix.MADV_DONTNEED))
+	require.False(t, files.isResident(stamp, checksum))
+	waitUntilResident()
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	require.NoError(t, err)
 	defer file.Close()
