@@ -28,6 +28,7 @@ type helper struct {
 	// The command inherits its namespaces and low priority, while the rest of the supervisor stays responsive.
 	launcher      *kernel.DisposableThread
 	launcherReady <-chan error
+	launcherCount int
 }
 
 // RunProcess runs commands, one at a time, until the agent closes the socket or dies.
@@ -98,9 +99,13 @@ func (h *helper) startLauncher() {
 	if h.launcher = kernel.StartDisposableThread(); h.IsInPlace {
 		return
 	}
+	needsThreads := h.launcherCount%reservationInterval == 0
+	h.launcherCount++
 	h.launcherReady = h.launcher.SubmitOperation(func() error {
 		if h.IsIsolated {
-			reserveThreads()
+			if needsThreads {
+				reserveThreads()
+			}
 			if err := enterNamespaces(); err != nil {
 				return err
 			}

@@ -18,6 +18,8 @@ const (
 	firstSupervisorThreadID = 2
 	// reservedThreadCount covers the supervisor's GOMAXPROCS, the network poller, and the goroutines of a job that block in system calls.
 	reservedThreadCount = 10
+	// reservationInterval is the number of commands, each of which ends one thread, for which one call of reserveThreads provides.
+	reservationInterval = 4
 )
 
 // selectFirstProcessID takes command.Process.ProcessIDSeed.
@@ -38,11 +40,11 @@ func setNextProcessID(id int) {
 	_ = kernel.WriteFile("/proc/sys/kernel/ns_last_pid", strconv.Itoa(id-1))
 }
 
-// reserveThreads occupies reservedThreadCount threads at once. The Go runtime keeps them, and creates none while one is idle.
+// reserveThreads occupies all reserved threads at once. The Go runtime keeps them, and creates none while one is idle.
 func reserveThreads() {
 	var locked, released sync.WaitGroup
-	locked.Add(reservedThreadCount)
-	for range reservedThreadCount {
+	locked.Add(reservedThreadCount + reservationInterval - 1)
+	for range reservedThreadCount + reservationInterval - 1 {
 		released.Go(func() {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
