@@ -57,7 +57,7 @@ var (
 // unless the command is known to be safe.
 func listRelocatableWords(argv []string) (words []string) {
 	calls, toolCount := [][]string{argv}, 0
-	if len(argv) == 3 && argv[0] == "/bin/sh" && argv[1] == "-c" {
+	if isShellCall(argv) {
 		calls = parseCalls(argv[2])
 	}
 	for _, call := range calls {
@@ -97,7 +97,9 @@ func parseCalls(script string) (calls [][]string) {
 	isPlain := true
 	for node := range syntax.Preorder(file) {
 		switch node := node.(type) {
-		case *syntax.File, *syntax.Stmt, *syntax.SglQuoted, *syntax.DblQuoted, *syntax.Lit:
+		case *syntax.File, *syntax.SglQuoted, *syntax.DblQuoted, *syntax.Lit:
+		case *syntax.Stmt:
+			isPlain = isPlain && !node.Negated && !node.Background
 		case *syntax.Word:
 			isPlain = isPlain && !slices.ContainsFunc(node.Parts, func(part syntax.WordPart) bool {
 				literal, isLiteral := part.(*syntax.Lit)
