@@ -112,6 +112,9 @@ func (r *userRun) startSession(ctx context.Context, process *command.Command, de
 	if description.MergesOutput, r.outputs = true, nil; r.unconfirmedResult != nil {
 		description.Argv = r.files.Hints.PreprocessorArgv
 	}
+	if len(r.files.Hints.PreprocessorArgv) > 0 {
+		description.Argv = actioncache.RemoveShell(description.Argv)
+	}
 	options := r.files.Hints.TestOptions
 	description.SplitsOutput, description.ProcessIDSeed, description.StackLimit = options.GetSplitsOutput() || r.files.Hints.IsAction, options.GetProcessIdSeed(), options.GetStackLimit()
 	description.OpenFileLimit, description.OpenFileHardLimit = options.GetOpenFileLimit(), options.GetOpenFileHardLimit()
