@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -83,14 +84,15 @@ func enterRoot(path string) error {
 			return err
 		}
 	}
-	// chroot would need a further capability. The old root stays mounted, because an unmount takes milliseconds.
-	if err := unix.PivotRoot(path, path+SandboxPath); err != nil {
-		return os.NewSyscallError("pivot_root", err)
+	// pivot_root would visit every thread of the host, under a lock that all forks and exits need. A root
+	// that covers the old one is as tight: ".." cannot leave it, and the kernel does not count it as a chroot.
+	if err := cmp.Or(unix.Mount(SandboxPath, path+SandboxPath, "", unix.MS_BIND, ""), unix.Chdir(path), unix.Mount(".", "/", "", unix.MS_MOVE, "")); err != nil {
+		return fmt.Errorf("cover the host's root with %s: %w", path, err)
 	}
-	if err := unix.Mount(SandboxPath+SandboxPath, SandboxPath, "", unix.MS_BIND, ""); err != nil {
-		return fmt.Errorf("cover the host's root with %s: %w", SandboxPath, err)
+	if err := unix.Chroot("."); err != nil {
+		return fmt.Errorf("change the root directory, for which an agent of root needs CAP_SYS_CHROOT: %w", err)
 	}
-	return os.Chdir("/")
+	return nil
 }
 
 // createMountPoint makes path a directory that the commands of owner reach without a link. It writes nothing on the host.
