@@ -58,6 +58,8 @@ Each was shown beside plain `make`, and has a test in `test/makepool/environment
 | `allstop make 3>file` | The jobserver replaced descriptors 3 and 4. | Make inherits free descriptors, without a shell. |
 | `$(dir $(shell which gcc))ar` | No such file | Open, as [make-1](bugs/make-1.md) |
 
+Two first attempts kept too much local: all of `/proc/self/fd`, which Clang reads, and the word `../..` of Automake's `distcheck`, which led to other projects' rules.
+
 CMake's Makefiles name the compiler by its path, so nothing reached the pool; with a launcher, json-c's 56 compilations did. Warnings from the pool have no colours, and a recipe's `ulimit` does not reach a node.
 
 These worked: xz out of tree under GNU make 4.4.1, byte for byte, with a node killed during a pause; its `configure` running again, `check` and `install`; timestamps after hits and with a source in the future; Ctrl-C with compilations on the pool;

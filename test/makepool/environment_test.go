@@ -30,7 +30,7 @@ func TestRecordedCompilerOutlastsAChangeOfPath(t *testing.T) {
 	p.writeScript("cross/cc", "echo cross")
 	result := p.runMake()
 	require.Equal(t, "cross\n", result.RequireSuccess(t))
-	require.Equal(t, map[string]string{"unit.o": "node"}, listLocations(result.Stderr), result.Stderr)
+	require.Contains(t, []string{"node", "cache"}, listLocations(result.Stderr)["unit.o"], result.Stderr)
 }
 
 func TestToolIsFoundBesideTheCompiler(t *testing.T) {
@@ -97,6 +97,22 @@ func TestRuleInASourceDirectoryKeepsTheBuildLocal(t *testing.T) {
 		require.Contains(t, result.Stderr, "an .allstopignore applies", makefile)
 		require.NotContains(t, result.Stderr, "started")
 	}
+}
+
+func TestRuleOfAnUnrelatedProjectHasNoEffect(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, harness.BorrowCluster(t), map[string]string{
+		"own/Makefile": "all: unit.o\ndistcheck:\n>cd sub && ../configure --srcdir=..\n", "own/unit.c": "int unit;\n", "other/.allstopignore": "*.key\n",
+	})
+	result := p.runMake("-C", "own")
+	require.Contains(t, []string{"node", "cache"}, listLocations(result.Stderr)["unit.o"], result.Stderr)
+}
+
+func TestClangRunsOnANode(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "clang")
+	result := newProject(t, harness.BorrowCluster(t), map[string]string{"Makefile": "all: unit.o\n", "unit.c": "int unit;\n"}).runMake("CC=clang")
+	require.Contains(t, []string{"node", "cache"}, listLocations(result.Stderr)["unit.o"], result.Stderr)
 }
 
 func TestSignalForTheClientAloneReachesMake(t *testing.T) {

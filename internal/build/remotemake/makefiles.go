@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strings"
 
+	"allstop/internal/base/filetree"
 	"allstop/internal/language/ninja"
 )
 
@@ -33,7 +34,13 @@ func readMakefiles(directory string, names []string) makefileText {
 		}
 		content, _ := os.ReadFile(realPath)
 		joined := strings.ReplaceAll(string(content), "\\\n", " ")
-		text.sourceDirectories[filepath.Dir(realPath)], text.words = true, append(text.words, strings.Fields(joined)...)
+		text.sourceDirectories[filepath.Dir(realPath)] = true
+		for word := range strings.FieldsFuncSeq(joined, func(character rune) bool { return strings.ContainsRune(" \t\r\n=,:@\"'", character) }) {
+			// Automake's recipes name ../.. from another directory, and a search of that would find unrelated projects.
+			if !filetree.IsWithin(directory, ninja.ResolvePath(directory, word)) {
+				text.words = append(text.words, word)
+			}
+		}
 		for _, match := range sourceLinePattern.FindAllStringSubmatch(joined, -1) {
 			for word := range strings.FieldsSeq(strings.ReplaceAll(match[1], ":", " ")) {
 				if info, err := os.Stat(ninja.ResolvePath(directory, word)); err == nil && info.IsDir() {

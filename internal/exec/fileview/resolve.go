@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -318,6 +319,9 @@ func (s *Session) useChild(parent *entry, name, remainingPath, nextName string) 
 	return e, nil
 }
 
+// inheritedPathPattern matches the paths through which a command opens what it has inherited. Clang looks up its own descriptors in /proc.
+var inheritedPathPattern = regexp.MustCompile(`^/(dev/(fd|tty)|proc/.*/fd/[012])$`)
+
 // addChild creates an entry, without marking it as used or materializing it.
 func (s *Session) addChild(parent *entry, name, remainingPath string) (e *entry, err error) {
 	e = &entry{path: parent.path + "/" + name, parent: parent, node: parent.node.FindChild(name)}
@@ -335,7 +339,7 @@ func (s *Session) addChild(parent *entry, name, remainingPath string) (e *entry,
 		if target, isLink := strings.CutPrefix(e.hostState, linkState); isLink {
 			e.link = target
 		}
-	case s.userFiles != nil && s.userFiles.Hints.HasClientDescriptors && (name == "fd" && filetree.IsWithin(parent.path, "/proc") || e.path == "/dev/tty"):
+	case s.userFiles != nil && s.userFiles.Hints.HasClientDescriptors && inheritedPathPattern.MatchString(e.path):
 		return nil, &InputError{Path: e.path, cause: errors.New("a node lacks the descriptors and the terminal of the command")}
 	case s.tracer != nil && parent.path == "/dev/shm":
 		return nil, &InputError{Path: e.path, cause: errors.New("a node has its own /dev/shm, in which the user's files would seem absent")}
