@@ -30,6 +30,37 @@ Standing still is the least deviation: every other nondecreasing sequence is fur
 **groups-1.** Three promises together exclude a stop that completes by itself after a sleep. A silent client may be dead, and its commands killed, so its threads must become `unreachable`: a sleep and a crash look alike until the wake.
 A revision never changes. And a new one needs a failure, a handover or a `refresh`, which programs rely on when they inspect twice. The console says when a refresh will help.
 
+## Measurements on a quiet host
+
+Earlier runs missed 6 s in [3 of 21 recoveries](recovery-time.md#measurements), and had [2 to 13% of partial stops](handover.md#measurements) beside departures, at load averages of 150 to 590. The guess was a defect of the handover, or a wait after the verdict.
+Neither was found, and no code of those paths was changed for these runs. Each row is six runs of 60 nodes as processes, on a virtual machine with 32 cores that ran two or four such pools on separate cores.
+
+`go test ./test/recovery -run '^$' -bench GroupFailures -benchtime 1x`, on eight cores, with four routers. The group gets `SIGSTOP`. A zone includes two routers and the coordinator of the paused build.
+Times are seconds from the fault, and include the polling by command line. A ring counts as running at the end of its second lap after the fault. All 120 ring builds and 30 Ninja builds succeeded, and the rings read all their synced artifacts.
+
+| Group | Paused build complete | New stop complete | The later of two rings | At 814fc310 |
+|---|---|---|---|---|
+| Two nodes | 3.9 to 4.6 | 3.9 to 4.4 | 4.3 to 5.2 | Two of six failed a paused build |
+| A zone of 4 | 4.3 to 5.0 | 4.1 to 4.3 | 4.5 to 5.9, and once 6.9 | 4 |
+| A zone of 10 | 4.3 to 5.7 | 4.3 to 5.1 | 5.3 to 5.7 | 33 |
+| A zone of 20 | 4.1 to 5.4 | 4.2 to 5.6 | 4.5 to 5.5 | 34 |
+| 40 spot nodes | 4.1 to 4.4 | 4.0 to 4.2 | 4.5 to 5.5 | |
+
+Stops were complete within 6 s in all 30 runs, and the rings in 29. During the run with 6.9 s, the machine's processors waited 77 s for their host, the most of any run.
+In the logs of two runs on the shared host, 199 of 200 shards were recovered within 0.11 s of their verdict, and one after 0.8 s. Only a timeout below 4 s could gain a second, at the price of more live nodes that are declared dead. On that host, at a load average of 160, one zone of 20 took 7.7 s.
+
+`-bench Departures`, with a new node for each that leaves:
+
+| Fault | Cores, duration | Failed builds; Ninja builds | Partial stops | Stops with a `lost` thread | At 814fc310 |
+|---|---|---|---|---|---|
+| `SIGTERM` every 2 s | 16, 35 s | 0 of 92; 0 of 153 | 0 of 1,077 | 0 | 8 of 12 builds failed, and 61 of 61 stops were partial |
+| `SIGTERM` for 10% every 5 s | 16, 35 s | 0 of 84; 0 of 136 | 0 of 1,061 | 0 | 26 of 30 builds failed |
+| A drain every 2 s, during pauses of 8 s | 8, 25 s | 0 of 24; 0 of 73 | 2 of 72 | 0 | The drain waited for the resume |
+| `SIGKILL` every 2 s | 8, 25 s | 0 of 29; 0 of 21 | 453 of 616 | 27 | 6 of 20 failed, and 68 of 69 stops were partial |
+
+A departure took 0.4 to 0.9 s at the median, and at most 2.7 s. With a kill every 2 s and a verdict after 4 s, most stops must lack a node. The two partial stops beside drains were in runs whose processors waited 33 and 77 s for their host; their nodes were not recorded.
+One more run of the second row, on eight shared cores at a load average of 130 to 220, had no partial stop in 132. The earlier ones therefore did not recur, and the host's load remains their likely, but unproved, cause.
+
 ## Rows
 
 | Row | End | Test |

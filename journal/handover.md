@@ -45,8 +45,8 @@ The host was shared, with a load average of 150 to 340, so starting a process to
 | 10% at once, every 5 s | 44 | 0 of 11, 0 of 10 | 0, 0 | 6 of 98, 11 of 86 | 3.8 / 15 s, 5.1 / 21 s |
 | A drain every 2 s, during pauses of 8 s | 29 | 0 of 14, 0 of 22 | 0, 0 | 0 of 24, 0 of 28 | 2.8 / 7.3 s, 1.4 / 6.0 s |
 
-No build fails, where 8 of 12 and 26 of 30 did. **The target of 99% complete stops is missed on this host,** with 97 to 98% and 87 to 94%. In a further run, three of five partial stops lacked over ten unrelated nodes at once, which points to the host;
-that is not proved, and a quiet one has yet to repeat this. In virtual time all 1,251 stops beside departures were complete. The ring builds took two to three times as long under departures.
+No build fails, where 8 of 12 and 26 of 30 did. [A quiet host](group-remainders.md#measurements-on-a-quiet-host) later met the target of 99% complete stops. **It is missed on this host,** with 97 to 98% and 87 to 94%. In a further run, three of five partial stops lacked over ten unrelated nodes at once, which points to the host;
+that is not proved. In virtual time all 1,251 stops beside departures were complete. The ring builds took two to three times as long under departures.
 One node of the second run exited without a complete handover; its reason was not recorded. In the further run, such a node had got `SIGTERM` before it had joined.
 
 ## The only large node
