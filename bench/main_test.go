@@ -45,6 +45,13 @@ func TestScenariosRunAgainstExistingCluster(t *testing.T) {
 	}
 }
 
+func TestTeamScenarioRuns(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	t.Parallel()
+	const arguments = "--nodes 3 --users 2 --builds 2 --jobs 1 --duration 1s --warmup 0s --ci-builds 2"
+	require.NoError(t, runScenario("team", append(strings.Fields(arguments), "--allstop", harness.GetBinary())))
+}
+
 func TestMergeRowsJoinsSamplesByLabel(t *testing.T) {
 	merged := mergeRows(nil, []row{{"stop", samples{1}}, {"step", nil}})
 	merged = mergeRows(merged, []row{{"step", samples{2}}, {"stop", samples{3}}})

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,32 +21,35 @@ const (
 	teamProgram = "team.star"
 	// shapeCount is the number of different builds that people run, and idleRunCount that of the runs of each on the idle pool.
 	shapeCount, idleRunCount = 5, 3
-	personJobCount           = 50
 )
 
 // teamBenchmark runs the builds of people beside those of CI.
 type teamBenchmark struct {
 	env *environment
-	// workMs is the nominal CPU time of all builds that have ended.
-	workMs atomic.Int64
+	// jobCount is the size of a person's build.
+	jobCount int
 }
 
 // personBuild is one build of the schedule.
 type personBuild struct {
 	user, shape     int
 	start, duration time.Duration
+	// workMs is the nominal CPU time of its jobs.
+	workMs int64
 }
 
 // defineTeam measures target 30, and the throughput of the pool meanwhile.
 func defineTeam(flags *flag.FlagSet) func(context.Context, *environment) error {
 	userCount := flags.Int("users", 80, "people, whose numbers of builds are Zipf-distributed")
-	buildCount := flags.Int("builds", 20, "builds of people, at random times within --duration")
-	duration := flags.Duration("duration", 35*time.Second, "the time in which people start builds; CI must need longer")
-	ciBuildCount := flags.Int("ci-builds", 300, "builds that CI submits at the start")
-	ciJobCount := flags.Int("ci-jobs", 16, "jobs of each of those")
+	buildCount := flags.Int("builds", 15, "builds of people, at random times within --duration")
+	jobCount := flags.Int("jobs", 50, "jobs of each of those")
+	duration := flags.Duration("duration", 30*time.Second, "the time for which the throughput is measured, and in which people start builds")
+	warmup := flags.Duration("warmup", 5*time.Second, "the time before that, in which CI submits its builds")
+	ciBuildCount := flags.Int("ci-builds", 128, "builds of CI, which run until the end of --duration")
+	ciWorkerCount := flags.Int("ci-workers", 2, "jobs that each of those runs at once")
 	ciPriority := flags.String("ci-priority", "low", "the ALLSTOP_PRIORITY of CI")
 	return func(ctx context.Context, env *environment) error {
-		b := &teamBenchmark{env: env}
+		b := &teamBenchmark{env: env, jobCount: *jobCount}
 		if err := b.issueCredentials(ctx, *userCount); err != nil {
 			return err
 		}
@@ -58,31 +60,39 @@ func defineTeam(flags *flag.FlagSet) func(context.Context, *environment) error {
 		random := rand.New(rand.NewPCG(1, 2))
 		users, builds := rand.NewZipf(random, 1.1, 4, uint64(*userCount-1)), make([]*personBuild, *buildCount)
 		for index := range builds {
-			builds[index] = &personBuild{user: int(users.Uint64()), shape: random.IntN(shapeCount), start: time.Duration(random.Int64N(int64(*duration)))}
+			builds[index] = &personBuild{user: int(users.Uint64()), shape: random.IntN(shapeCount), start: time.Duration(random.Int64N(int64(*duration * 9 / 10)))}
 		}
-		b.workMs.Store(0)
-		startTime := time.Now()
-		ciBuilds, err := b.submitCIBuilds(ctx, *ciBuildCount, *ciJobCount, *ciPriority)
+		startTime := time.Now().Add(*warmup)
+		endTime := startTime.Add(*duration)
+		ciBuilds, err := b.submitCIBuilds(ctx, *ciBuildCount, *ciPriority, parameters{"workers": *ciWorkerCount, "start_ms": startTime.UnixMilli(), "end_ms": endTime.UnixMilli()})
 		if err != nil {
 			return err
 		}
-		var ciTime, peopleTime time.Duration
-		group, ctx := errgroup.WithContext(ctx)
-		group.Go(func() error {
-			defer func() { ciTime = time.Since(startTime) }()
-			return b.waitForBuilds(ctx, ciBuilds)
+		if time.Now().After(startTime) {
+			fmt.Printf("30 CI has needed longer than the --warmup of %v to submit its builds, so the pool was not full\n", *warmup)
+		}
+		err = runConcurrently(builds, func(build *personBuild) error {
+			if !wakeup.SleepFor(ctx, time.Until(startTime.Add(build.start))) {
+				return ctx.Err()
+			}
+			return b.runPersonBuild(ctx, build)
 		})
-		group.Go(func() error {
-			defer func() { peopleTime = time.Since(startTime) }()
-			return b.runPeople(ctx, builds)
-		})
-		if err := group.Wait(); err != nil {
+		if err != nil {
 			return err
 		}
 		printRatios(builds, idleTimes)
-		fmt.Printf("30 people ended after %.1f s, and CI after %.1f s; throughput %.2f s of work a second\n",
-			peopleTime.Seconds(), ciTime.Seconds(), float64(b.workMs.Load())/1000/max(ciTime, peopleTime).Seconds())
-		return nil
+		ciWorkMs, err := b.sumWork(ctx, ciBuilds)
+		var peopleWorkMs int64
+		for _, build := range builds {
+			if build.start+build.duration <= *duration {
+				peopleWorkMs += build.workMs
+			}
+		}
+		if err == nil {
+			fmt.Printf("30 throughput %.2f s of work a second: %.0f s of CI, and %.0f s in the builds of people that ended in time\n",
+				float64(ciWorkMs+peopleWorkMs)/float64(duration.Milliseconds()), float64(ciWorkMs)/1000, float64(peopleWorkMs)/1000)
+		}
+		return err
 	}
 }
 
@@ -118,12 +128,10 @@ func (b *teamBenchmark) issueCredentials(ctx context.Context, userCount int) err
 
 // runPersonBuild sets build.duration, from the start of the client to its exit.
 func (b *teamBenchmark) runPersonBuild(ctx context.Context, build *personBuild) error {
-	var workMs int64
 	startTime := time.Now()
-	err := b.env.runProgram(ctx, b.env.getProgramPath(teamProgram), parameters{"seed": build.shape, "jobs": personJobCount}, &workMs,
+	err := b.env.runProgram(ctx, b.env.getProgramPath(teamProgram), parameters{"seed": build.shape, "jobs": b.jobCount}, &build.workMs,
 		"--config", b.getConfigPath(formatUser(build.user)))
 	build.duration = time.Since(startTime)
-	b.workMs.Add(workMs)
 	return err
 }
 
@@ -145,16 +153,7 @@ func (b *teamBenchmark) measureIdleTimes(ctx context.Context) (medians []time.Du
 	return medians, nil
 }
 
-func (b *teamBenchmark) runPeople(ctx context.Context, builds []*personBuild) error {
-	return runConcurrently(builds, func(build *personBuild) error {
-		if !wakeup.SleepFor(ctx, build.start) {
-			return ctx.Err()
-		}
-		return b.runPersonBuild(ctx, build)
-	})
-}
-
-func (b *teamBenchmark) submitCIBuilds(ctx context.Context, buildCount, jobCount int, priority string) ([]dapclient.Build, error) {
+func (b *teamBenchmark) submitCIBuilds(ctx context.Context, buildCount int, priority string, params parameters) ([]dapclient.Build, error) {
 	const submitterCount = 8
 	builds := make([]dapclient.Build, buildCount)
 	var group errgroup.Group
@@ -164,23 +163,26 @@ func (b *teamBenchmark) submitCIBuilds(ctx context.Context, buildCount, jobCount
 			// A release without priorities ignores the variable, and would refuse the flag.
 			ci := *b.env
 			ci.configPath, ci.variables = b.getConfigPath("ci"), []string{"ALLSTOP_PRIORITY=" + priority}
-			arguments := listRunArguments(ci.getProgramPath(teamProgram), parameters{"seed": shapeCount + index, "jobs": jobCount}, ci.maxNodeCount)
-			return ci.runClient(ctx, &builds[index], append(arguments, "--detach")...)
+			arguments := listRunArguments(ci.getProgramPath(teamProgram), params, ci.maxNodeCount)
+			return ci.runClient(ctx, &builds[index], append(arguments, "--detach", "--param", fmt.Sprint("seed=", index))...)
 		})
 	}
 	return builds, group.Wait()
 }
 
-func (b *teamBenchmark) waitForBuilds(ctx context.Context, builds []dapclient.Build) error {
-	return runConcurrently(builds, func(build dapclient.Build) error {
+// sumWork waits for builds, and adds up their results.
+func (b *teamBenchmark) sumWork(ctx context.Context, builds []dapclient.Build) (totalMs int64, err error) {
+	for _, build := range builds {
 		var workMs int64
 		if err := b.env.runClient(ctx, &build, "wait", build.Build, "--json"); err != nil {
-			return err
+			return 0, err
 		}
-		err := decodeResult(build, &workMs)
-		b.workMs.Add(workMs)
-		return err
-	})
+		if err := decodeResult(build, &workMs); err != nil {
+			return 0, err
+		}
+		totalMs += workMs
+	}
+	return totalMs, nil
 }
 
 // printRatios prints the times of builds over their idle times. A build that overlaps that of another person also waits for that one.

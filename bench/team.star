@@ -1,4 +1,4 @@
-"""A build of heavy-tailed compilations, and a link of their outputs."""
+"""Heavy-tailed compilations: those of a person with a link of their outputs, or those of CI until a time."""
 
 load("workload.star", "check_compiler_output", "draw_compile_ms", "draw_random", "get_compiler_argv")
 
@@ -11,14 +11,35 @@ def run_job(compile_ms, inputs):
     check_compiler_output(result.outputs["unit.o"], compile_ms)
     return result.outputs["padding"]
 
+def run_worker(seed):
+    """Returns the work of the jobs that end between the parameters start_ms and end_ms, which are Unix times."""
+    work_ms = 0
+    while True:
+        seed = draw_random(seed)
+        compile_ms = draw_compile_ms(seed) // TIME_DIVISOR
+        result = run_command(["sh", "-c", '"$@" && date +%s%3N', "sh"] + get_compiler_argv(compile_ms), outputs = ["unit.o", "padding"])
+        check_compiler_output(result.outputs["unit.o"], compile_ms)
+        end_ms = int(result.stdout.strip())
+        if end_ms > get_param("end_ms", 0):
+            return work_ms
+        if end_ms > get_param("start_ms", 0):
+            work_ms += compile_ms
+
+def add_numbers(numbers):
+    total = 0
+    for number in numbers:
+        total += number
+    return total
+
 def main():
+    worker_count = get_param("workers", 0)
+    if worker_count:
+        workers = [spawn_thread(run_worker, get_param("seed", 1) * 1000003 + index) for index in range(worker_count)]
+        return add_numbers([join_thread(worker) for worker in workers])
     seed, durations = draw_random(get_param("seed", 1)), []
     for _ in range(get_param("jobs", 50) - 1):
         seed = draw_random(seed)
         durations.append(draw_compile_ms(seed) // TIME_DIVISOR)
     threads = [spawn_thread(run_job, compile_ms, {}) for compile_ms in sorted(durations, reverse = True)]
     join_thread(spawn_thread(run_job, LINK_MS, {"%d.o" % index: join_thread(thread) for index, thread in enumerate(threads)}))
-    work_ms = LINK_MS
-    for compile_ms in durations:
-        work_ms += compile_ms
-    return work_ms
+    return LINK_MS + add_numbers(durations)

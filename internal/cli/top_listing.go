@@ -86,8 +86,10 @@ func newTopListing(activity *pb.PoolActivity, now time.Time) *topListing {
 			listing.Slots.Total += node.Record.GetSlots()
 		}
 		for _, use := range node.Load.GetSlotUses() {
-			slots := slotsByBuild[use.Build]
-			slots.addSlots(slotListing{use.RunningCount, use.QueuedCount, use.YieldedCount})
+			// The total also has the builds that have ended since the node's last heartbeat.
+			slots, added := slotsByBuild[use.Build], slotListing{use.RunningCount, use.QueuedCount, use.YieldedCount}
+			slots.addSlots(added)
+			listing.Slots.addSlots(added)
 			slotsByBuild[use.Build] = slots
 		}
 	}
@@ -99,7 +101,6 @@ func newTopListing(activity *pb.PoolActivity, now time.Time) *topListing {
 		user.Builds.addBuild(status.State)
 		user.Slots.addSlots(slots)
 		listing.BuildCounts.addBuild(status.State)
-		listing.Slots.addSlots(slots)
 		listing.Builds = append(listing.Builds, topBuild{build, slots, describeDetails(status, now)})
 	}
 	listing.Users = slices.AppendSeq(listing.Users, maps.Values(users))
