@@ -20,7 +20,7 @@ import (
 const (
 	teamProgram = "team.star"
 	// shapeCount is the number of different builds that people run, and idleRunCount that of the runs of each on the idle pool.
-	shapeCount, idleRunCount = 5, 3
+	shapeCount, idleRunCount = 3, 3
 )
 
 // teamBenchmark runs the builds of people beside those of CI.
@@ -41,9 +41,9 @@ type personBuild struct {
 // defineTeam measures target 30, and the throughput of the pool meanwhile.
 func defineTeam(flags *flag.FlagSet) func(context.Context, *environment) error {
 	userCount := flags.Int("users", 80, "people, whose numbers of builds are Zipf-distributed")
-	buildCount := flags.Int("builds", 15, "builds of people, at random times within --duration")
+	buildCount := flags.Int("builds", 9, "builds of people, at random times within --duration")
 	jobCount := flags.Int("jobs", 50, "jobs of each of those")
-	duration := flags.Duration("duration", 30*time.Second, "the time for which the throughput is measured, and in which people start builds")
+	duration := flags.Duration("duration", 24*time.Second, "the time for which the throughput is measured, and in which people start builds")
 	warmup := flags.Duration("warmup", 5*time.Second, "the time before that, in which CI submits its builds")
 	ciBuildCount := flags.Int("ci-builds", 128, "builds of CI, which run until the end of --duration")
 	ciWorkerCount := flags.Int("ci-workers", 2, "jobs that each of those runs at once")

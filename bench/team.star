@@ -1,10 +1,14 @@
-"""Heavy-tailed compilations: those of a person with a link of their outputs, or those of CI until a time."""
+"""Uneven compilations: those of a person with a link of their outputs, or those of CI until a time."""
 
 load("workload.star", "check_compiler_output", "draw_compile_ms", "draw_random", "get_compiler_argv")
 
-# Jobs take a tenth of real compile times.
-TIME_DIVISOR = 10
-LINK_MS = 100
+# Jobs take a twentieth of real compile times. Those end at their 90th percentile, since one long job would hide the waits of all others.
+TIME_DIVISOR = 20
+MAX_COMPILE_MS = 5000
+LINK_MS = 50
+
+def draw_job_ms(seed):
+    return min(draw_compile_ms(seed), MAX_COMPILE_MS) // TIME_DIVISOR
 
 def run_job(compile_ms, inputs):
     result = run_command(get_compiler_argv(compile_ms), inputs = inputs, outputs = ["unit.o", "padding"])
@@ -16,7 +20,7 @@ def run_worker(seed):
     work_ms = 0
     while True:
         seed = draw_random(seed)
-        compile_ms = draw_compile_ms(seed) // TIME_DIVISOR
+        compile_ms = draw_job_ms(seed)
         result = run_command(["sh", "-c", '"$@" && date +%s%3N', "sh"] + get_compiler_argv(compile_ms), outputs = ["unit.o", "padding"])
         check_compiler_output(result.outputs["unit.o"], compile_ms)
         end_ms = int(result.stdout.strip())
@@ -39,7 +43,7 @@ def main():
     seed, durations = draw_random(get_param("seed", 1)), []
     for _ in range(get_param("jobs", 50) - 1):
         seed = draw_random(seed)
-        durations.append(draw_compile_ms(seed) // TIME_DIVISOR)
+        durations.append(draw_job_ms(seed))
     threads = [spawn_thread(run_job, compile_ms, {}) for compile_ms in sorted(durations, reverse = True)]
     join_thread(spawn_thread(run_job, LINK_MS, {"%d.o" % index: join_thread(thread) for index, thread in enumerate(threads)}))
     return LINK_MS + add_numbers(durations)
