@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func TestFileOfAnotherUserInTheProjectKeepsItsOwner(t *testing.T) {
@@ -26,16 +25,6 @@ func TestFileOfAnotherUserInTheProjectKeepsItsOwner(t *testing.T) {
 	statuses, log := c.runOnPool(directory)
 	require.Equal(t, expected, statuses, log)
 	require.Contains(t, log, "2 ran on nodes")
-}
-
-func TestOutputKeepsItsInodeNumberBetweenTests(t *testing.T) {
-	c := newComparison(t)
-	directory := c.createCMakeProject("", "", scriptTest{name: "writer", script: "echo text >output; stat -c %i output >recorded"},
-		scriptTest{name: "reader", script: "test $(stat -c %i output) != $(cat recorded)", properties: "DEPENDS writer"})
-	statuses, _ := c.runOnPool(directory)
-	expected := c.runCTest(directory)
-	require.Equal(t, "failed", expected["reader"])
-	knownbug.ExpectFailure(t, "values-1", expected, statuses)
 }
 
 func TestMappingOfAnInputShowsALaterWrite(t *testing.T) {

@@ -230,6 +230,9 @@ type FileFact struct {
 	IsWriteProtected bool `protobuf:"varint,16,opt,name=is_write_protected,json=isWriteProtected" json:"is_write_protected,omitempty"`
 	// It has extended attributes, which a node does not show.
 	HasAttributes bool `protobuf:"varint,17,opt,name=has_attributes,json=hasAttributes" json:"has_attributes,omitempty"`
+	// For a change of a test: the path of the client's file that it has changed or renamed, or else the inode number that it has seen.
+	OriginalPath  string `protobuf:"bytes,18,opt,name=original_path,json=originalPath" json:"original_path,omitempty"`
+	Inode         uint64 `protobuf:"varint,19,opt,name=inode" json:"inode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +377,20 @@ func (x *FileFact) GetHasAttributes() bool {
 		return x.HasAttributes
 	}
 	return false
+}
+
+func (x *FileFact) GetOriginalPath() string {
+	if x != nil {
+		return x.OriginalPath
+	}
+	return ""
+}
+
+func (x *FileFact) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
 }
 
 type DirectoryEntry struct {
@@ -1160,7 +1177,10 @@ type StatusQuery struct {
 	// Also asks for the entries of the directory.
 	ListsEntries bool `protobuf:"varint,1,opt,name=lists_entries,json=listsEntries" json:"lists_entries,omitempty"`
 	// Also asks for the system paths that other tests have needed.
-	IsFirst       bool `protobuf:"varint,2,opt,name=is_first,json=isFirst" json:"is_first,omitempty"`
+	IsFirst bool `protobuf:"varint,2,opt,name=is_first,json=isFirst" json:"is_first,omitempty"`
+	// If not 0, the query only asks for the numbers of this many new files of reserved_kind on the file system of the directory.
+	ReservedCount uint32   `protobuf:"varint,3,opt,name=reserved_count,json=reservedCount" json:"reserved_count,omitempty"`
+	ReservedKind  FileKind `protobuf:"varint,4,opt,name=reserved_kind,json=reservedKind,enum=allstop.v1.FileKind" json:"reserved_kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1207,6 +1227,20 @@ func (x *StatusQuery) GetIsFirst() bool {
 		return x.IsFirst
 	}
 	return false
+}
+
+func (x *StatusQuery) GetReservedCount() uint32 {
+	if x != nil {
+		return x.ReservedCount
+	}
+	return 0
+}
+
+func (x *StatusQuery) GetReservedKind() FileKind {
+	if x != nil {
+		return x.ReservedKind
+	}
+	return FileKind_FILE_KIND_UNSPECIFIED
 }
 
 // FileStatus has the fields of lstat that no fact has, because only a test may depend on them.
@@ -1835,7 +1869,7 @@ var File_allstop_v1_user_files_proto protoreflect.FileDescriptor
 const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/user_files.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\x9d\x04\n" +
+	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\xd8\x04\n" +
 	"\bFileFact\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12(\n" +
@@ -1854,7 +1888,9 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\tis_update\x18\x0e \x01(\bR\bisUpdate\x12\x1b\n" +
 	"\ttime_rank\x18\x0f \x01(\rR\btimeRank\x12,\n" +
 	"\x12is_write_protected\x18\x10 \x01(\bR\x10isWriteProtected\x12%\n" +
-	"\x0ehas_attributes\x18\x11 \x01(\bR\rhasAttributes\"N\n" +
+	"\x0ehas_attributes\x18\x11 \x01(\bR\rhasAttributes\x12#\n" +
+	"\roriginal_path\x18\x12 \x01(\tR\foriginalPath\x12\x14\n" +
+	"\x05inode\x18\x13 \x01(\x04R\x05inode\"N\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.allstop.v1.FileKindR\x04kind\"B\n" +
@@ -1929,10 +1965,12 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"is_private\x18\t \x01(\bR\tisPrivate\x12F\n" +
 	"\x10source_candidate\x18\f \x01(\v2\x1b.allstop.v1.SourceCandidateR\x0fsourceCandidate\x12)\n" +
 	"\x04test\x18\x14 \x01(\v2\x15.allstop.v1.TestQueryR\x04test\x12/\n" +
-	"\x06status\x18\x15 \x01(\v2\x17.allstop.v1.StatusQueryR\x06status\"M\n" +
+	"\x06status\x18\x15 \x01(\v2\x17.allstop.v1.StatusQueryR\x06status\"\xaf\x01\n" +
 	"\vStatusQuery\x12#\n" +
 	"\rlists_entries\x18\x01 \x01(\bR\flistsEntries\x12\x19\n" +
-	"\bis_first\x18\x02 \x01(\bR\aisFirst\"\xea\x01\n" +
+	"\bis_first\x18\x02 \x01(\bR\aisFirst\x12%\n" +
+	"\x0ereserved_count\x18\x03 \x01(\rR\rreservedCount\x129\n" +
+	"\rreserved_kind\x18\x04 \x01(\x0e2\x14.allstop.v1.FileKindR\freservedKind\"\xea\x01\n" +
 	"\n" +
 	"FileStatus\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
@@ -2064,18 +2102,19 @@ var file_allstop_v1_user_files_proto_depIdxs = []int32{
 	14, // 11: allstop.v1.FileQuery.source_candidate:type_name -> allstop.v1.SourceCandidate
 	9,  // 12: allstop.v1.FileQuery.test:type_name -> allstop.v1.TestQuery
 	12, // 13: allstop.v1.FileQuery.status:type_name -> allstop.v1.StatusQuery
-	3,  // 14: allstop.v1.FileAnswer.facts:type_name -> allstop.v1.FileFact
-	5,  // 15: allstop.v1.FileAnswer.filters:type_name -> allstop.v1.NameFilter
-	10, // 16: allstop.v1.FileAnswer.test:type_name -> allstop.v1.TestAnswer
-	13, // 17: allstop.v1.FileAnswer.statuses:type_name -> allstop.v1.FileStatus
-	3,  // 18: allstop.v1.FileReport.changes:type_name -> allstop.v1.FileFact
-	19, // 19: allstop.v1.FileState.files:type_name -> allstop.v1.HashedFile
-	20, // 20: allstop.v1.HashedFile.artifact:type_name -> allstop.v1.ArtifactRef
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	0,  // 14: allstop.v1.StatusQuery.reserved_kind:type_name -> allstop.v1.FileKind
+	3,  // 15: allstop.v1.FileAnswer.facts:type_name -> allstop.v1.FileFact
+	5,  // 16: allstop.v1.FileAnswer.filters:type_name -> allstop.v1.NameFilter
+	10, // 17: allstop.v1.FileAnswer.test:type_name -> allstop.v1.TestAnswer
+	13, // 18: allstop.v1.FileAnswer.statuses:type_name -> allstop.v1.FileStatus
+	3,  // 19: allstop.v1.FileReport.changes:type_name -> allstop.v1.FileFact
+	19, // 20: allstop.v1.FileState.files:type_name -> allstop.v1.HashedFile
+	20, // 21: allstop.v1.HashedFile.artifact:type_name -> allstop.v1.ArtifactRef
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_user_files_proto_init() }

@@ -50,6 +50,22 @@ func (m *FileFact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Inode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Inode))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
+	if len(m.OriginalPath) > 0 {
+		i -= len(m.OriginalPath)
+		copy(dAtA[i:], m.OriginalPath)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OriginalPath)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.HasAttributes {
 		i--
 		if m.HasAttributes {
@@ -930,6 +946,16 @@ func (m *StatusQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReservedKind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedKind))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.ReservedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IsFirst {
 		i--
 		if m.IsFirst {
@@ -1611,6 +1637,13 @@ func (m *FileFact) SizeVT() (n int) {
 	if m.HasAttributes {
 		n += 3
 	}
+	l = len(m.OriginalPath)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Inode != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Inode))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1920,6 +1953,12 @@ func (m *StatusQuery) SizeVT() (n int) {
 	}
 	if m.IsFirst {
 		n += 2
+	}
+	if m.ReservedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReservedCount))
+	}
+	if m.ReservedKind != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReservedKind))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2591,6 +2630,57 @@ func (m *FileFact) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasAttributes = bool(v != 0)
+		case 18:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginalPath", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OriginalPath = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inode", wireType)
+			}
+			m.Inode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Inode |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4546,6 +4636,44 @@ func (m *StatusQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFirst = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedCount", wireType)
+			}
+			m.ReservedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedKind", wireType)
+			}
+			m.ReservedKind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservedKind |= FileKind(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -34,6 +34,8 @@ func (m *FileFact) CloneVT() *FileFact {
 	r.TimeRank = m.TimeRank
 	r.IsWriteProtected = m.IsWriteProtected
 	r.HasAttributes = m.HasAttributes
+	r.OriginalPath = m.OriginalPath
+	r.Inode = m.Inode
 	if rhs := m.Proof; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -173,6 +175,12 @@ func (this *FileFact) EqualVT(that *FileFact) bool {
 		return false
 	}
 	if this.HasAttributes != that.HasAttributes {
+		return false
+	}
+	if this.OriginalPath != that.OriginalPath {
+		return false
+	}
+	if this.Inode != that.Inode {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

@@ -64,12 +64,21 @@ func (w *Writer) Write(content []byte) (int, error) {
 
 // CopyFile creates destinationPath, which only its owner can read, with the content of sourcePath.
 func CopyFile(sourcePath, destinationPath string) error {
+	return copyContent(sourcePath, destinationPath, os.O_CREATE|os.O_EXCL)
+}
+
+// OverwriteFile is CopyFile for an existing destinationPath, which keeps its inode.
+func OverwriteFile(sourcePath, destinationPath string) error {
+	return copyContent(sourcePath, destinationPath, os.O_TRUNC)
+}
+
+func copyContent(sourcePath, destinationPath string, flags int) error {
 	source, err := os.Open(sourcePath)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	destination, err := os.OpenFile(destinationPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	destination, err := os.OpenFile(destinationPath, os.O_WRONLY|flags, 0o600)
 	if err != nil {
 		return err
 	}

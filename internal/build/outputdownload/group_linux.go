@@ -40,3 +40,8 @@ func (c *stagedChange) setGroup(present fs.FileInfo) error {
 	}
 	return os.Lchown(c.stagingPath, -1, groupID)
 }
+
+func isOwnFile(filePath string) bool {
+	info, err := os.Lstat(filePath)
+	return err == nil && int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid()
+}

@@ -1,6 +1,7 @@
 package outputdownload
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -30,15 +31,19 @@ func (t *WriteTable) InstallChanges(a *Acceptance, staged StagedChanges, area *S
 	}
 	plan := newInstallationPlan(t, a.Verification, isOutput, runTime)
 	for index := range staged {
+		if err := staged[index].prepareInode(area); err != nil {
+			return nil, err
+		}
 		if err := plan.addChange(&staged[index]); err != nil {
 			return nil, err
 		}
 	}
-	x := &transaction{backups: preservedFiles{area: area}}
-	if err := x.finishTransaction(plan.applyChanges(x, staged, &preservedFiles{area: area})); err != nil {
-		return nil, err
+	x := &transaction{backups: preservedFiles{area: area}, displacedInodes: map[string]string{}}
+	if err := plan.applyChanges(x, staged, &preservedFiles{area: area}); err != nil {
+		return nil, x.finishTransaction(err)
 	}
-	return plan.notices, nil
+	// This overwrites the backups, so no undo can follow.
+	return plan.notices, cmp.Or(plan.restoreInodes(x, staged), x.finishTransaction(nil))
 }
 
 // installationPlan compares the changes of a run with the disk, and orders them.
@@ -135,7 +140,7 @@ func (p *installationPlan) addChange(change *stagedChange) (err error) {
 	}
 	if change.Kind == pb.FileKind_FILE_KIND_DIRECTORY {
 		p.isNewDirectory[change.Path], p.directories = true, append(p.directories, change)
-		p.creations = append(p.creations, func(x *transaction) error { return x.createDirectory(change.Path, change.getMode()|0o700) })
+		p.creations = append(p.creations, func(x *transaction) error { return x.createDirectory(change) })
 	} else if change.Kind != pb.FileKind_FILE_KIND_UNSPECIFIED {
 		p.addEntry(change, &p.creations, func(x *transaction) error { return x.createEntry(change) })
 	}

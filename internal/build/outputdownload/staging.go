@@ -23,8 +23,9 @@ const stagingSubdirectoryCount = 8
 type StagingArea struct {
 	parent string
 	// lock is that of the directory, whose name is random. A process id is not unique among containers.
-	lock      *flock.Flock
-	pathCount atomic.Uint64
+	lock         *flock.Flock
+	pathCount    atomic.Uint64
+	reservations reservations
 }
 
 // NewStagingArea returns an area below the directory parent, which must be on the file system of the build directory.

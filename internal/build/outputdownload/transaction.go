@@ -45,6 +45,8 @@ func (f *preservedFiles) newPath(filePath string) (preservedPath string, err err
 type transaction struct {
 	backups   preservedFiles
 	undoSteps []func() error
+	// displacedInodes maps the paths of replaced and removed files to their backups, if those are hard links.
+	displacedInodes map[string]string
 }
 
 // finishTransaction undoes the changes unless cause is nil, and returns cause.
@@ -71,8 +73,18 @@ func (x *transaction) recordUndo(err error, undo func() error) error {
 	return err
 }
 
-func (x *transaction) createDirectory(directory string, mode fs.FileMode) error {
-	return x.recordUndo(os.Mkdir(directory, mode), func() error {
+func (x *transaction) createDirectory(change *stagedChange) error {
+	directory := change.Path
+	err := os.Mkdir(directory, change.getMode()|0o700)
+	if err == nil && change.stagingPath != "" {
+		// The reserved directory replaces this one, unless another process has filled that.
+		if err = syscall.Rename(change.stagingPath, directory); err == nil {
+			change.stagingPath = ""
+		} else {
+			_ = os.Remove(directory) // It stays only if it is not empty.
+		}
+	}
+	return x.recordUndo(err, func() error {
 		// ErrExist stands for a directory in which another process has created a file.
 		if err := os.Remove(directory); !errors.Is(err, fs.ErrExist) {
 			return err
@@ -125,6 +137,10 @@ func (x *transaction) displaceEntry(filePath string, info fs.FileInfo, displace 
 	}
 	if checkExclusiveUse(backupPath, info) != nil {
 		return newChangedError(filePath)
+	}
+	// A write to the backup would also change a file with another link.
+	if filestamp.CountLinks(info) == 1 {
+		x.displacedInodes[filePath] = backupPath
 	}
 	return checkUnmodified(filePath, backupPath, info)
 }

@@ -237,8 +237,10 @@ func (s *Session) prepareSubmission(description BuildDescription) (*client.Prepa
 }
 
 func (s *Session) openFiles(description BuildDescription) {
+	s.Staging = outputdownload.NewStagingArea(s.getStatePath("staging"))
 	config := userfiles.Config{
-		User: s.pool.GetIdentity().Name, Roots: description.Roots, Exclusions: description.Exclusions, StatePath: s.getStatePath("files"),
+		ReserveInodes: s.Staging.ReserveInodes,
+		User:          s.pool.GetIdentity().Name, Roots: description.Roots, Exclusions: description.Exclusions, StatePath: s.getStatePath("files"),
 		Upload: func(ctx context.Context, sources []artifact.Source) ([]*pb.ArtifactRef, error) {
 			return s.pool.UploadInputs(s.extendOutageTimeout(ctx), s.id, sources)
 		},
@@ -248,7 +250,7 @@ func (s *Session) openFiles(description BuildDescription) {
 	}
 	s.Files, s.exclusions = userfiles.NewServer(config), description.Exclusions
 	s.Files.ExpectOutputs(description.Outputs)
-	s.Writes, s.Staging = outputdownload.NewWriteTable(s.Files), outputdownload.NewStagingArea(s.getStatePath("staging"))
+	s.Writes = outputdownload.NewWriteTable(s.Files)
 }
 
 func (s *Session) closeFiles() error {

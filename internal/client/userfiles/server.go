@@ -37,6 +37,8 @@ type Config struct {
 	// StatePath is the file that keeps the digests of files below Roots between builds, and SharedStatePath the one for
 	// all other files, which build directories can share. Nothing is kept for an empty path.
 	StatePath, SharedStatePath string
+	// ReserveInodes is as outputdownload.StagingArea.ReserveInodes. It may be nil.
+	ReserveInodes func(directory string, kind pb.FileKind, count int) []uint64
 	// Upload pins sources for the build, and returns their handles in the same order.
 	Upload func(ctx context.Context, sources []artifact.Source) ([]*pb.ArtifactRef, error)
 }

@@ -38,6 +38,10 @@ func (c *commonPaths) listNodes() []*pathNode {
 
 // addStatuses describes only what a lookup or a listing would reveal, and the files of the kernel.
 func (a *answer) addStatuses(node *pathNode, query *pb.StatusQuery) {
+	if query.GetReservedCount() > 0 {
+		a.addReservations(node, query)
+		return
+	}
 	addStatus := func(name string) {
 		if status := readStatus(name); status != nil {
 			a.message.Statuses = append(a.message.Statuses, status)
@@ -58,6 +62,14 @@ func (a *answer) addStatuses(node *pathNode, query *pb.StatusQuery) {
 	}
 	for _, entry := range a.observeListing(node, a.startTime).Entries {
 		addStatus(node.path + "/" + entry.Name)
+	}
+}
+
+func (a *answer) addReservations(directory *pathNode, query *pb.StatusQuery) {
+	if a.config.ReserveInodes != nil && a.hasRevealedStatus(directory) {
+		for _, inode := range a.config.ReserveInodes(directory.path, query.ReservedKind, int(min(query.ReservedCount, userfilecache.MaxReservationCount))) {
+			a.message.Statuses = append(a.message.Statuses, &pb.FileStatus{Inode: inode})
+		}
 	}
 }
 

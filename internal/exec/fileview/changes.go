@@ -58,7 +58,7 @@ func (s *Session) ScanChanges(handleFile FileHandler) ([]*pb.FileFact, error) {
 	if s.tree == nil {
 		scanner.outputDirectories = s.userFiles.Hints.OutputDirectories
 		err := scanner.scanDirectory(".", "", s.top, false)
-		return scanner.changes, cmp.Or(err, s.annotateChanges(scanner.changes))
+		return scanner.changes, cmp.Or(err, s.annotateChanges(scanner.changes), s.addInodes(scanner.changes))
 	}
 	for index, root := range s.tree.Roots {
 		if _, err := upper.Lstat(strconv.Itoa(index)); errors.Is(err, fs.ErrNotExist) {

@@ -34,28 +34,31 @@ type testStatuses struct {
 	isListed map[string]bool
 	// originals and newInodes are keyed by the overlay's inode numbers.
 	originals map[uint64]*entry
-	newInodes map[uint64]uint64
+	newInodes map[typedInode]uint64
+	outputs   outputInodes
 	// isClientInode is the set of the client's numbers in byPath. The numbers of new files from firstNewInode up to nextInode avoid them.
 	isClientInode map[uint64]bool
 	nextInode     uint64
 	// renamedFiles are open, because an overlay without privileges changes the number of a copied file once the kernel has evicted its name.
-	renamedFiles []*os.File
+	// The values are their first paths.
+	renamedFiles map[*os.File]string
 }
 
 func newTestStatuses() *testStatuses {
 	return &testStatuses{
-		byPath: map[string]*pb.FileStatus{}, isListed: map[string]bool{}, originals: map[uint64]*entry{}, newInodes: map[uint64]uint64{},
-		isClientInode: map[uint64]bool{}, nextInode: firstNewInode,
+		byPath: map[string]*pb.FileStatus{}, isListed: map[string]bool{}, originals: map[uint64]*entry{}, newInodes: map[typedInode]uint64{}, outputs: newOutputInodes(),
+		isClientInode: map[uint64]bool{}, nextInode: firstNewInode, renamedFiles: map[*os.File]string{},
 	}
 }
 
 // closeFiles does nothing if t is nil.
 func (t *testStatuses) closeFiles() {
 	if t != nil {
-		for _, file := range t.renamedFiles {
+		for file, originalPath := range t.renamedFiles {
+			t.outputs.recordRename(file, originalPath)
 			file.Close()
 		}
-		t.renamedFiles = nil
+		clear(t.renamedFiles)
 	}
 }
 
@@ -67,13 +70,20 @@ func (t *testStatuses) findOriginal(e *entry, inode uint64) *entry {
 	return t.originals[inode]
 }
 
-func (t *testStatuses) assignInode(overlayInode uint64) uint64 {
-	for ; t.newInodes[overlayInode] == 0; t.nextInode++ {
-		if !t.isClientInode[t.nextInode] {
-			t.newInodes[overlayInode] = t.nextInode
-		}
+func (t *testStatuses) takeArbitraryInode() uint64 {
+	for t.isClientInode[t.nextInode] {
+		t.nextInode++
 	}
-	return t.newInodes[overlayInode]
+	t.nextInode++
+	return t.nextInode - 1
+}
+
+func (t *testStatuses) addClientInode(status *pb.FileStatus) error {
+	if status.Inode >= firstNewInode && status.Inode < t.nextInode && !t.isClientInode[status.Inode] {
+		return fmt.Errorf("its client has the inode number %d, which the node has given to a new file", status.Inode)
+	}
+	t.isClientInode[status.Inode] = true
+	return nil
 }
 
 // trackOriginal precedes a call of thread tid with effect on e, which may be nil. It records the inode of a client's file that may lose its name.
@@ -97,7 +107,7 @@ func (s *Session) trackOriginal(tid int, e *entry, effect intercept.Effect) erro
 	if effect&intercept.Reads == 0 {
 		return errors.Join(err, file.Close())
 	}
-	s.statuses.renamedFiles = append(s.statuses.renamedFiles, file)
+	s.statuses.renamedFiles[file] = e.path
 	return err
 }
 
@@ -107,11 +117,11 @@ func (s *Session) queryStatuses(name string, listsEntries bool) error {
 	t := s.statuses
 	statuses, err := s.userFiles.QueryStatuses(s.ctx, name, &pb.StatusQuery{ListsEntries: listsEntries, IsFirst: len(t.byPath) == 0})
 	for _, status := range statuses {
-		if status.Inode >= firstNewInode && status.Inode < t.nextInode && !t.isClientInode[status.Inode] {
-			return fmt.Errorf("%s has the inode number %d, which the node has given to a new file", status.Path, status.Inode)
+		if err := t.addClientInode(status); err != nil {
+			return err
 		}
 		// A file keeps its first status, as it keeps its first content.
-		t.byPath[status.Path], t.isClientInode[status.Inode] = cmp.Or(t.byPath[status.Path], status), true
+		t.byPath[status.Path] = cmp.Or(t.byPath[status.Path], status)
 	}
 	return err
 }
@@ -189,7 +199,7 @@ func (s *Session) translateOverlayStatus(tid int, name string, status *intercept
 		if client.Mode&setgidBit != 0 && client.GroupId != status.GroupID {
 			return fmt.Errorf("it examines %s, which inherits the gid %d from its directory", name, client.GroupId)
 		}
-		if status.Inode = s.statuses.assignInode(status.Inode); isDirectory && !isDeleted {
+		if status.Inode, err = s.findNewInode(name, newTypedInode(status.Inode, status.Mode), directory); err == nil && isDirectory && !isDeleted {
 			status.LinkCount, err = countLinksOfNewDirectory(getSandboxPath(tid, name), status.LinkCount, client.CountsSubdirectories)
 		}
 		return err
@@ -250,7 +260,7 @@ func countLinksOfNewDirectory(agentPath string, nodeCount uint32, countsSubdirec
 func (s *Session) TranslateEntries(name string, entries []intercept.DirectoryEntry) error {
 	return s.runTranslation(func() error {
 		t := s.statuses
-		directory, _ := s.findOpenPath(name)
+		directory, ancestor := s.findOpenPath(name)
 		if directory == nil {
 			return fmt.Errorf("it lists %s, which it has renamed meanwhile", name)
 		}
@@ -259,6 +269,9 @@ func (s *Session) TranslateEntries(name string, entries []intercept.DirectoryEnt
 				return err
 			}
 			t.isListed[directory.path] = true
+		}
+		if directory.fact != nil {
+			ancestor = directory
 		}
 		for index, listed := range entries {
 			e := cmp.Or(map[string]*entry{".": directory, "..": directory.parent}[listed.Name], directory.children[listed.Name])
@@ -273,7 +286,10 @@ func (s *Session) TranslateEntries(name string, entries []intercept.DirectoryEnt
 				client = nil
 			}
 			if entries[index].Inode = client.GetInode(); client == nil {
-				entries[index].Inode = t.assignInode(listed.Inode)
+				var err error
+				if entries[index].Inode, err = s.findNewInode(path.Join(name, listed.Name), newTypedInode(listed.Inode, listed.Mode), ancestor); err != nil {
+					return err
+				}
 			}
 		}
 		return nil

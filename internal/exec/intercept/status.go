@@ -13,6 +13,8 @@ type FileStatus struct {
 type DirectoryEntry struct {
 	Name  string
 	Inode uint64
+	// Mode has only the type of st_mode.
+	Mode uint32
 }
 
 // StatusTranslator replaces the node's values in the results of a test's calls with those of its client. Its methods follow

@@ -95,7 +95,7 @@ func (s *Server) readAgentPath(descriptor int) (string, error) {
 }
 
 // The offsets into struct linux_dirent64.
-const entrySizeOffset, entryNameOffset = 16, 19
+const entrySizeOffset, entryTypeOffset, entryNameOffset = 16, 18, 19
 
 // answerListingCall returns nil if the kernel must perform the getdents c.
 func (s *Server) answerListingCall(c *call) (*reply, error) {
@@ -126,7 +126,7 @@ func (s *Server) answerListingCall(c *call) (*reply, error) {
 	var offsets []int
 	for offset := 0; offset < size; offset += int(binary.NativeEndian.Uint16(content[offset+entrySizeOffset:])) {
 		name, _, _ := bytes.Cut(content[offset+entryNameOffset:], []byte{0})
-		entries, offsets = append(entries, DirectoryEntry{string(name), binary.NativeEndian.Uint64(content[offset:])}), append(offsets, offset)
+		entries, offsets = append(entries, DirectoryEntry{string(name), binary.NativeEndian.Uint64(content[offset:]), uint32(content[offset+entryTypeOffset]) << 12}), append(offsets, offset)
 	}
 	if err := s.config.Statuses.TranslateEntries(path, entries); err != nil {
 		return nil, err

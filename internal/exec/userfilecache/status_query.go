@@ -13,6 +13,9 @@ var (
 	ownPathPattern    = regexp.MustCompile(`^/(dev/(pts|shm|mqueue)/|proc/\d)`)
 )
 
+// MaxReservationCount bounds pb.StatusQuery.ReservedCount.
+const MaxReservationCount = 256
+
 // IsKernelPath reports whether the clean absolute path is in /dev or /proc, and does not belong to one command.
 func IsKernelPath(path string) bool {
 	return kernelPathPattern.MatchString(path) && !ownPathPattern.MatchString(path)
