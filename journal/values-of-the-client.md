@@ -46,7 +46,7 @@ json-c removes an earlier output and copies a file of the same name there, which
 | Link counts (clients-30), owners (clients-38), inodes of existing files, `d_ino`, `getppid` (clients-43) | Fixed | `TestValueOfANodeMakesNoFailingTestPass`, and `TestTestSeesTheFileStatusesOfItsClient` on three kinds of node |
 | The number of a pid, and the parent 1 that `/proc` shows | Equal to the oracle: `ctest` gives either verdict, depending on its PID namespace. | `TestCTestGivesEitherVerdictForTheNumberOfAProcess` |
 | The inode number of a new file | Equal to the oracle | `TestCTestGivesEitherVerdictForTheInodeNumberOfANewFile` |
-| The inode number of an output, from one test to the next | Open, as [values-1](bugs/values-1.md) | `TestOutputKeepsItsInodeNumberBetweenTests` is expected to fail |
+| The inode number of an output, from one test to the next | Fixed, as [values-1](bugs/values-1.md) | `TestOutputKeepsItsInodeNumberBetweenTests` |
 
 **Two runs that look alike.** A program writes a file, calls `fstat` on it, and saves a hash. In one run the hash covers `st_ino`, and a later test passes only if that number has changed. In the other it covers `st_size`.
 Their calls are equal, but only the first needs the client, because no call chooses the inode of the file that the client installs. The C library calls `fstat` on every stream, so the safe side would move every test that writes a file.
@@ -59,3 +59,16 @@ The case is rare, since it needs one test to record the number of its output and
 
 **The change to `TestFileOfAnotherUserInTheProjectKeepsItsOwner` is as strict.** The old test failed if a node showed the file as the user's own, and allowed a move to the client.
 With the negated script such a node fails the test, which then runs on the client, so "2 ran on nodes" fails. The new test also rules out the move.
+
+## The inodes of outputs
+
+| A test leaves | Its number on the node | On the client |
+|---|---|---|
+| A new file or directory that it has examined | That of an empty one in the client's staging area, reserved in batches of 4 to 256 | The reserved one gets the content, and is renamed into place. |
+| A file that it has changed or renamed | The client's | After the usual installation, the displaced inode gets the new content and replaces the output. |
+| A directory in place of another | The old one's, as a file system may reuse it | The old one stays. |
+| Anything else whose number it has seen, such as a new link or a file on another file system | Arbitrary | The test runs there. |
+
+Moving every test with dependents was rejected, since a later invocation can compare numbers too. So was moving every test that examines an output: the C library calls `fstat` on each stream.
+A write in place was rejected because a kill would leave half a file. The price of the chosen order is a second copy of each such output.
+All 23 tests of json-c and all 213 of Jansson stay on nodes, in a first and a second run. Under `--label`, which `ctest` has no counterpart of, the files that a failed test leaves in `TMPDIR` still get other numbers.

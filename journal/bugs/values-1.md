@@ -1,5 +1,5 @@
 # values-1: the inode number of a test's output changes before the next test
-Ids: values-1. Tier 1. Status: open
+Ids: values-1. Tier 1. Status: fixed
 
 **Found by** an independent model that reviewed [the claim that this is impossible](../values-of-the-client.md#review-by-an-independent-model).
 
@@ -7,6 +7,6 @@ Ids: values-1. Tier 1. Status: open
 
 **Cause.** The writer sees a number that its node has chosen. The client installs the output as another inode.
 
-**Fix.** None yet. The client could reserve empty files in its staging area, give their numbers to new files, and rename them into place.
+**Fix.** Outputs [keep their inodes](../values-of-the-client.md#the-inodes-of-outputs).
 
-**Test.** `TestOutputKeepsItsInodeNumberBetweenTests` (test/suites) is expected to fail.
+**Test.** `TestOutputKeepsItsInodeNumberBetweenTests` (test/suites).

@@ -38,7 +38,7 @@ func (t *WriteTable) InstallChanges(a *Acceptance, staged StagedChanges, area *S
 			return nil, err
 		}
 	}
-	x := &transaction{backups: preservedFiles{area: area}, displacedInodes: map[string]string{}}
+	x := &transaction{backups: preservedFiles{area: area}}
 	if err := plan.applyChanges(x, staged, &preservedFiles{area: area}); err != nil {
 		return nil, x.finishTransaction(err)
 	}

@@ -140,6 +140,9 @@ func (x *transaction) displaceEntry(filePath string, info fs.FileInfo, displace 
 	}
 	// A write to the backup would also change a file with another link.
 	if filestamp.CountLinks(info) == 1 {
+		if x.displacedInodes == nil {
+			x.displacedInodes = map[string]string{}
+		}
 		x.displacedInodes[filePath] = backupPath
 	}
 	return checkUnmodified(filePath, backupPath, info)

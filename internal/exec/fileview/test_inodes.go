@@ -3,9 +3,11 @@ package fileview
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"allstop/internal/base/filestamp"
+	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/userfilecache"
 )
@@ -120,7 +122,8 @@ func (s *Session) addInodes(changes []*pb.FileFact) error {
 			change.OriginalPath = change.Path
 		case o.originalPaths[change.Path] != "":
 			change.OriginalPath = o.originalPaths[change.Path]
-		default:
+		// A test that leaves a file in TMPDIR runs on the client anyway, unless its labels forbid that.
+		case slices.ContainsFunc(s.GetRoots(), func(root string) bool { return filetree.IsWithin(change.Path, root) }):
 			change.Inode = findShownInode(change.Path)
 		}
 	}
