@@ -32,7 +32,7 @@ Pixman had 33 hits until `-fopenmp` was listed as safe. Clang's misses use `asse
 
 ## What an independent model found
 
-Ten layouts under GCC and Clang, with one user's credentials, gave the bytes of a local mapped build, also after hits from another checkout. Alternating the flag and the tool left no stale object.
+Ten layouts under GCC and Clang gave the bytes of a local mapped build, also after hits from another checkout, and so did a second user with a changed header. Alternating the flag and the tool left no stale object.
 A checkout that is reached through a link is not mapped, because the flags have its real path.
 
 A breakpoint by absolute path never hit in a file of Clang that has no parent in common with the directory of its compilation, as with `/src` and `/build`, with or without the flag. Go's `debug/dwarf` joins even an absolute name of DWARF 5 to its directory.

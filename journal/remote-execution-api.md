@@ -63,3 +63,4 @@ While any action ran on the client, one that had read or appended to its own out
 
 With Bazel 7.7.1 and 9.0.0 on a workspace of 26 actions, these gave the right outputs and verdicts: a tool changed with its size and time kept, a pause longer than a test's timeout, a drain, two invocations at once, and an interrupt.
 So did the removal of all blobs during a build. Removing the whole directory `reapi` during one fails it.
+Of 22 malformed or unusual actions, two got doubtful answers, which remain: a link target of 5,000 bytes gives `INTERNAL`, and a FIFO as an output counts as absent, where the source of Buildbarn has `INVALID_ARGUMENT`.
