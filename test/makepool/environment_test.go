@@ -88,11 +88,16 @@ func TestRuleInASourceDirectoryKeepsTheBuildLocal(t *testing.T) {
 	const recipes = "generated.o: generated.c\ngenerated.c: $(KEY)\n>cp $< $@\n"
 	for makefile, heading := range map[string]string{
 		"build/Makefile": "VPATH = ../source\nKEY = keys/secret.key\n", "build/makefile": "KEY = ../source/keys/secret.key\n", "source/Makefile": "KEY = $(UP)/source/keys/secret.key\n",
+		"build/GNUmakefile": "KEY = $(KEYS)/secret.key\n",
 	} {
 		p := newProject(t, harness.BorrowCluster(t), map[string]string{
 			makefile: heading + recipes, "build/empty": "", "source/keys/.allstopignore": "*.key\n", "source/keys/secret.key": "int secret;\n",
 		})
-		result := p.runMake("-C", "build", "-f", "../"+makefile, "UP=..")
+		arguments := []string{"-C", "build", "-f", "../" + makefile, "UP=.."}
+		if strings.Contains(heading, "$(KEYS)") {
+			arguments = append(arguments, "KEYS=../source/keys")
+		}
+		result := p.runMake(arguments...)
 		result.RequireSuccess(t)
 		require.Contains(t, result.Stderr, "an .allstopignore applies", makefile)
 		require.NotContains(t, result.Stderr, "started")

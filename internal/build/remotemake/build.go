@@ -12,6 +12,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -68,6 +69,11 @@ func RunMake(ctx context.Context, config poolsession.Config, argv []string, invo
 		return nil, fmt.Errorf("%w: %w", ninjabuild.ErrUnavailable, err)
 	}
 	makefiles := readMakefiles(directory, invocation.Makefiles)
+	for _, argument := range argv[1:] {
+		if strings.Contains(argument, "=") {
+			makefiles.addText(directory, argument)
+		}
+	}
 	if b.roots, err = projectroots.FindRoots(directory, makefiles.sourceDirectories, nil); err != nil {
 		return nil, err
 	}

@@ -35,19 +35,24 @@ func readMakefiles(directory string, names []string) makefileText {
 		content, _ := os.ReadFile(realPath)
 		joined := strings.ReplaceAll(string(content), "\\\n", " ")
 		text.sourceDirectories[filepath.Dir(realPath)] = true
-		for word := range strings.FieldsFuncSeq(joined, func(character rune) bool { return strings.ContainsRune(" \t\r\n=,:@\"'", character) }) {
-			// Automake's recipes name ../.. from another directory, and a search of that would find unrelated projects.
-			if !filetree.IsWithin(directory, ninja.ResolvePath(directory, word)) {
-				text.words = append(text.words, word)
-			}
+		text.addText(directory, joined)
+	}
+	return text
+}
+
+// addText takes the lines of a makefile, or an assignment among Make's arguments.
+func (t *makefileText) addText(directory, lines string) {
+	for word := range strings.FieldsFuncSeq(lines, func(character rune) bool { return strings.ContainsRune(" \t\r\n=,:@\"'", character) }) {
+		// Automake's recipes name ../.. from another directory, and a search of that would find unrelated projects.
+		if !filetree.IsWithin(directory, ninja.ResolvePath(directory, word)) {
+			t.words = append(t.words, word)
 		}
-		for _, match := range sourceLinePattern.FindAllStringSubmatch(joined, -1) {
-			for word := range strings.FieldsSeq(strings.ReplaceAll(match[1], ":", " ")) {
-				if info, err := os.Stat(ninja.ResolvePath(directory, word)); err == nil && info.IsDir() {
-					text.sourceDirectories[word] = true
-				}
+	}
+	for _, match := range sourceLinePattern.FindAllStringSubmatch(lines, -1) {
+		for word := range strings.FieldsSeq(strings.ReplaceAll(match[1], ":", " ")) {
+			if info, err := os.Stat(ninja.ResolvePath(directory, word)); err == nil && info.IsDir() {
+				t.sourceDirectories[word] = true
 			}
 		}
 	}
-	return text
 }
