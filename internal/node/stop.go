@@ -2,8 +2,11 @@ package node
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
@@ -14,6 +17,10 @@ import (
 )
 
 // This file connects the threads and shards of a build to its gate. With report.go, it implements gate.Host.
+
+// minLazyHitShardCount is the size of a build from which hits are not committed at once. In a smaller one that commit costs the stop
+// nothing, and saves the first request for variables its wait.
+const minLazyHitShardCount = 32
 
 // HandleTrap parks the thread at a hit until the epoch that publishes the hit has ended.
 func (t *threadRun) HandleTrap(trap interpreter.Trap) {
@@ -39,6 +46,10 @@ func (t *threadRun) HandleTrap(trap interpreter.Trap) {
 			b.stepper = nil
 		}
 	}
+	if trap.Reason == pb.HitReason_HIT_REASON_BREAKPOINT && !trap.CompletesStep {
+		point, _ := t.interpreter.GetExecutionPoint().MarshalVT() // The generated encoder has no failure path.
+		hit.PositionId = xxhash.Sum64(binary.AppendUvarint(point, uint64(t.image.Attempt)))
+	}
 	if !t.isInterrupted() {
 		t.hit, t.isHitUnrecorded = hit, true
 		t.addHit(hit)
@@ -50,7 +61,7 @@ func (t *threadRun) HandleTrap(trap interpreter.Trap) {
 func (t *thread) repeatHit() {
 	if earlier := t.image.UnconsumedHit; t.mustRepeatHit && earlier != nil && !t.isInterrupted() {
 		t.hit = &pb.Hit{Thread: earlier.Thread, Reason: earlier.Reason, BreakpointIds: earlier.BreakpointIds, Text: earlier.Text}
-		t.hit.StepId, t.hit.FirstId = earlier.StepId, cmp.Or(earlier.FirstId, earlier.Id)
+		t.hit.StepId, t.hit.PositionId, t.hit.FirstId = earlier.StepId, earlier.PositionId, cmp.Or(earlier.FirstId, earlier.Id)
 		t.addHit(t.hit)
 	}
 	t.mustRepeatHit = false
@@ -68,8 +79,12 @@ func (t *thread) recordHit() {
 			repeated = nil
 		}
 		t.host.applyEffects(t.host.shard.RecordTrap(t.id, record, repeated))
-		// A debugger asks for this thread's variables first, and the answer waits for the commit.
-		t.host.writer.FlushEntries()
+		// The commits of a storm would compete with the reports of a large build. They can wait for the log's own timer, as long as
+		// a recovery would find the thread and repeat no other hit than this one, which the coordinator recognizes.
+		if t.hit.PositionId == 0 || !t.host.shard.IsCommitted(t.anchorIndex) || len(t.build.shards.table) < minLazyHitShardCount {
+			t.host.writer.FlushEntries()
+		}
+		t.anchorIndex = t.host.shard.GetLastIndex()
 	}
 }
 

@@ -59,6 +59,8 @@ type thread struct {
 	hit *pb.Hit
 	// isHitUnrecorded is set until the event log has hit. mustRepeatHit is set while only the event log has it.
 	isHitUnrecorded, mustRepeatHit bool
+	// anchorIndex is that of the record of the thread's last hit, or else of one that follows its start.
+	anchorIndex uint64
 	// isPassConcurrent is set while the coordinator counts a pass that the thread has made in its first time slice since a wakeup.
 	isPassConcurrent bool
 	// stepID is the last debugger step that the thread has begun.
@@ -95,7 +97,7 @@ type thread struct {
 func (b *build) startThread(host *shardHost, image *pb.ThreadImage, isRecovered bool) {
 	t := &thread{
 		build: b, host: host, id: shard.GetThreadID(image), image: image,
-		isArriving: true, activity: pb.Activity_ACTIVITY_QUEUED,
+		isArriving: true, activity: pb.Activity_ACTIVITY_QUEUED, anchorIndex: host.shard.GetLastIndex(),
 	}
 	t.catchUp.isRecovered, t.mustRepeatHit = isRecovered, image.UnconsumedHit != nil
 	t.task = b.scheduler.NewTask(t.runGoroutine, t.wakeIfRunnable)

@@ -991,6 +991,9 @@ type Hit struct {
 	TimeUnixNs int64  `protobuf:"varint,7,opt,name=time_unix_ns,json=timeUnixNs" json:"time_unix_ns,omitempty"`
 	// Set if a recovered thread repeats a hit that no directive had consumed: the id that it had at first.
 	FirstId uint64 `protobuf:"varint,8,opt,name=first_id,json=firstId" json:"first_id,omitempty"`
+	// For a breakpoint in Starlark: a hash of the thread's attempt and execution point. A thread that is recovered from a log
+	// without this hit has the same value when it gets there again.
+	PositionId uint64 `protobuf:"fixed64,9,opt,name=position_id,json=positionId" json:"position_id,omitempty"`
 	// Set if a thread of the thread's command has hit.
 	Native *NativeHit `protobuf:"bytes,30,opt,name=native" json:"native,omitempty"`
 	// Set once the thread's shard has left the node. If the shard returns, its thread is no longer at this hit.
@@ -1081,6 +1084,13 @@ func (x *Hit) GetTimeUnixNs() int64 {
 func (x *Hit) GetFirstId() uint64 {
 	if x != nil {
 		return x.FirstId
+	}
+	return 0
+}
+
+func (x *Hit) GetPositionId() uint64 {
+	if x != nil {
+		return x.PositionId
 	}
 	return 0
 }
@@ -2588,7 +2598,7 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"wakerShardJ\x04\b\x04\x10\x05\"V\n" +
 	"\vStepBlocked\x12\x17\n" +
 	"\astep_id\x18\x01 \x01(\x04R\x06stepId\x12.\n" +
-	"\x06origin\x18\x02 \x01(\v2\x16.allstop.v1.StepOriginR\x06origin\"\xbf\x02\n" +
+	"\x06origin\x18\x02 \x01(\v2\x16.allstop.v1.StepOriginR\x06origin\"\xe0\x02\n" +
 	"\x03Hit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06thread\x18\x02 \x01(\rR\x06thread\x12-\n" +
@@ -2598,7 +2608,9 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\astep_id\x18\x06 \x01(\x04R\x06stepId\x12 \n" +
 	"\ftime_unix_ns\x18\a \x01(\x03R\n" +
 	"timeUnixNs\x12\x19\n" +
-	"\bfirst_id\x18\b \x01(\x04R\afirstId\x12-\n" +
+	"\bfirst_id\x18\b \x01(\x04R\afirstId\x12\x1f\n" +
+	"\vposition_id\x18\t \x01(\x06R\n" +
+	"positionId\x12-\n" +
 	"\x06native\x18\x1e \x01(\v2\x15.allstop.v1.NativeHitR\x06native\x12!\n" +
 	"\fis_withdrawn\x18Z \x01(\bR\visWithdrawn\"\xb4\x01\n" +
 	"\tNativeHit\x12\x10\n" +

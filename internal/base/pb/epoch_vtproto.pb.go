@@ -620,6 +620,12 @@ func (m *Hit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.PositionId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PositionId))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.FirstId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstId))
 		i--
@@ -2250,6 +2256,9 @@ func (m *Hit) SizeVT() (n int) {
 	}
 	if m.FirstId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstId))
+	}
+	if m.PositionId != 0 {
+		n += 9
 	}
 	if m.Native != nil {
 		l = m.Native.SizeVT()
@@ -4492,6 +4501,16 @@ func (m *Hit) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PositionId", wireType)
+			}
+			m.PositionId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PositionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Native", wireType)

@@ -12,6 +12,7 @@ import (
 
 // A hit stays in the event log of its shard until a directive consumes it, and a recovered thread repeats it. The coordinator
 // therefore consumes no hit that it could not show because the shard has moved, and shows no repetition of one that it has shown.
+// A thread whose log lacks its last hit reaches that breakpoint anew, which Hit.position_id reveals.
 
 // isHitDeparted reports whether the hit's thread is in a shard of report that is no longer on that node.
 func isHitDeparted(hit *pb.Hit, report *snapshot.Report, nodeIndex uint32, shards []snapshot.Shard) bool {
@@ -35,7 +36,8 @@ func (r *revision) findCursor(node nodeIncarnation) uint64 {
 
 // isHitRepeated reports whether an epoch has shown the hit that hit repeats.
 func (c *Coordinator) isHitRepeated(hit *pb.Hit) bool {
-	return hit.FirstId != 0 && c.shownHits[hit.Thread] == hit.FirstId
+	id := cmp.Or(hit.PositionId, hit.FirstId)
+	return id != 0 && c.shownHits[hit.Thread] == id
 }
 
 // recordShownHits takes the hits of an epoch that ends.
@@ -53,7 +55,7 @@ func (c *Coordinator) recordShownHits(hits []*pb.Hit) {
 func collectFirstHitIDs(hits []*pb.Hit) map[uint32]uint64 {
 	firstIDs := make(map[uint32]uint64, len(hits))
 	for _, hit := range hits {
-		firstIDs[hit.Thread] = cmp.Or(hit.FirstId, hit.Id)
+		firstIDs[hit.Thread] = cmp.Or(hit.PositionId, hit.FirstId, hit.Id)
 	}
 	return firstIDs
 }

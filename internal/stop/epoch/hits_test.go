@@ -40,6 +40,19 @@ func TestRepeatedHitIsShownOnlyIfItsOriginalWasNot(t *testing.T) {
 	require.EqualValues(t, 30, f.getDirective(0).ConsumedHitId)
 }
 
+func TestUnloggedHitIsRecognizedByItsPosition(t *testing.T) {
+	f := newFixture(t, 1)
+	for index, positionID := range []uint64{5, 5, 6} {
+		hit := newHit(uint64(index+1), 1)
+		hit.PositionId = positionID
+		f.requestStop(0)
+		f.sendReport(0, f.newReport(0, hit))
+		if require.Equal(t, index != 1, f.IsStopped(), "hit %d", index); f.IsStopped() {
+			f.resumeBuild()
+		}
+	}
+}
+
 func TestSuccessorShowsNoRepetitionOfAShownHit(t *testing.T) {
 	for _, isResumeSaved := range []bool{true, false} {
 		f := newFixture(t, 1)
