@@ -46,7 +46,10 @@ func (a *attempt) needsNodes() bool { return a.request.transfer != "" || a.route
 // partition closes no connection.
 func (a *attempt) runCall(ctx context.Context) error {
 	connection, err := a.router.connect(a.route.address)
-	if err != nil {
+	if errors.Is(err, errSilent) {
+		// With a route from another client, this is the first request to the controller.
+		return status.Errorf(codes.Unavailable, "%s: %v", a.route.address, err)
+	} else if err != nil {
 		return err
 	}
 	callCtx, cancel := context.WithCancelCause(ctx)
