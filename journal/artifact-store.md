@@ -308,3 +308,19 @@ controller has the node dial back, and it copies the bytes between the two. TLS 
 again every 5 s. A call that is merely slow opens no tunnel, as long as the node answers pings.
 
 A caller gives a node up only if that has been declared dead and no controller can open a tunnel to it. A controller that is cut off from the nodes therefore reports no loss.
+
+## Details beyond the manual
+
+**Sources that do not answer.**
+
+- A node that is alive answers on no path: The operation logs which nodes it waits for, and fails after 2 minutes.
+- Only the pool's one isolated node has a copy, and sends nothing for 30 s: The artifact counts as lost, as if that node had died.
+- Only a node with an impaired disk has a copy, and sends nothing for 30 s: The same. Until it sends content again, further reads wait only about 4 s.
+
+**Early deletion.**
+
+| Copy | Deleted earlier |
+|---|---|
+| Synced | Never. Lower `--retention` if these fill the disks. |
+| Not synced, and used only by builds that have ended | Oldest first, when such copies take more than a quarter of the space that nothing else needs. All of them when the disk is short. |
+| Fetched by a running build from a node that is still alive | When the disk is short |

@@ -39,3 +39,8 @@ Otherwise the safe side is to print. Three tests expected one line where a retry
 
 `TestCallGetsOnlyTheResultOfItsSiteAndOccurrence` compares random attempts with a model. The simulation's tasks add and omit polls and time readings in each attempt, and pass other times to a child.
 The mutant `call-ignores-site` fails seeds 1 and 2, in schedules 15 and 13. `call-ignores-occurrence` first passed 200 schedules, because consecutive times were equal. With a sleep between them it fails in schedules 18 and 4.
+
+## Details beyond the manual
+
+**Retries.** Only a retry does. It cuts the history at the checkpoint, and keeps the removed effects, with the inputs that led to them, as **redo steps**.
+`MatchCall` in `threads/shard` then classifies each call: a **repeat** gets the earlier result and has no effect, a **fresh** call runs, and one that has **diverged** fails the thread.

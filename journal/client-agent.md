@@ -88,3 +88,7 @@ The first version of that step failed in 4 of 100 seeds for another reason. The 
 The coordinator sees the same when a client is killed, and the error is explicit, so the step now lets the client reconnect first.
 
 Two designed cases remain that look like the report: a shard that moves during the stop, and [a late node that has spawned on an added shard](epoch-protocol.md). Either stays partial until the resume. High load favors both, and so does the burst of spawns from a client that has just continued.
+
+## Details beyond the manual
+
+**An unrecoverable shard.** If a shard of such a build cannot be recovered, the coordinator **retires** all its shards and starts `main` in a new one, and the client has its threads spawned again.

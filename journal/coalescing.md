@@ -94,3 +94,9 @@ With five busy loops and a load average of 230, 25 storms of messages took 36 ep
 No rule covers that while a stop must be published within 300 ms.
 
 The cost is that a stop whose marker is lost, or whose waker's backup has failed, now takes 150 ms instead of 50. It was not measured on many machines.
+
+## Details beyond the manual
+
+**Turns and delivery rounds.** Before a node closes its gate, it gives each thread that woke together with the first one turn, which is counted in steps, not in time.
+If the reports show a message in flight to a thread that waits in the same code as one that has hit, its sender's and its receiver's nodes run a **delivery round** and report again.
+Rounds repeat while they add hits. In the first 60 ms, up to ten also pass through other code.

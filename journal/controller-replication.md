@@ -110,3 +110,17 @@ stopped heartbeats, reads and statuses. After 2 s the controller counted as fail
 
 A held pause is saved before it returns, which explains the last row. In the second row the coordinator was probably on a follower twice: the leader stops sending after 128 unacknowledged
 messages, so such a follower falls behind and is replaced. That, and a bound of 1,024 waiting writes, limit the memory that a dead disk costs.
+
+## Details beyond the manual
+
+**Changes of controllers.** A removal is refused if it would leave no quorum, towards which a disk that lags by 5 s does not count. With nodes in three zones, so is any change of live controllers that creates or enlarges a majority in one zone.
+If `c1` has failed for good, remove it first. Running nodes learn the new addresses by themselves. Before you remove
+the last of the original controllers, update `--controllers` on all members, and `controllers` in the users' configurations. A running client reads its configuration again when it finds no controller, and uses only controllers of the pool that first answered it.
+A controller that is revoked, or has the disk and `--controllers` of a pool of one, looks like such a pool until another member reaches it, so update that flag when the pool grows.
+A client or new node with several addresses therefore needs the answers of two controllers; remove the others' addresses before you reduce a pool to one. With one address, only a client that has seen the larger pool refuses it.
+
+**A damaged disk.** It catches up before it votes or answers, and keeps a damaged `raft.db` as `raft.db.damaged`, and one from before the pool had an identity as `raft.db.unidentified`.
+
+**Health.** A controller has caught up once its own disk has all confirmed changes, for which it waits up to 2 s.
+
+**A blocked controller.** A controller that is blocked for 10 s is unhealthy, and loses its builds to the others.

@@ -49,3 +49,13 @@ The timeouts of 2.5 s for a connection and 3 s for a request included the name l
 
 A daemon wrote its log under locks, so a full pipe blocked a controller while its Raft member went on. The log now has a bounded queue. A controller whose reconciliation is blocked for 10 s also reports that it is not ready (`TestBlockedLeaderLosesItsBuilds`).
 The event loops of single builds are not probed: one such build would then take down each controller in turn.
+
+## Details beyond the manual
+
+**A node's data directory.** That of an earlier `--bootstrap` counts as another pool's. A node refuses a directory that no node has used if it has files in `artifacts`, `cache`, `commands`, `logs` or `views`. `cluster up` adopts directories only when it first upgrades a whole cluster of a release before 814fc310.
+
+**An undeclared rollback.** Without that declaration, a node that has seen a later state refuses the controllers and deletes nothing. Requests then fail with that reason, unless the pool has accepted a build in the meantime.
+Give the controllers their newest directories, or stop them and declare the restore.
+A running node learns of each change with the next heartbeat. If a rollback loses only changes from after the last one, the builds continue, and their logs say how many lines are missing.
+
+After any restart of a majority of the controllers, build ids continue from the Unix time in milliseconds, so no rollback repeats an id unless the clock goes back too.

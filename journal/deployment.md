@@ -37,3 +37,7 @@ from the release archive with the same blocks. Neither the page nor the units ne
 With cgo enabled, `net` and `os/user` link against the C library, and a module cannot set build tags or `CGO_ENABLED` for its
 users. Dropping `os/user` would not help while `net` remains. A cgo file with `-static` was not tried: it would make `go install` depend on a static
 C library, which many systems lack. The page therefore says `CGO_ENABLED=0 go install`.
+
+## Details beyond the manual
+
+**Labels for other systems.** A label such as `os=windows` only stands in for another system, for example on a machine with a cross-compiler.

@@ -133,3 +133,8 @@ sequenceDiagram
 ```
 
 A thread replays behind a closed gate too, since replay has no effects. A node that has recently been silent for more than twice the pool's median is chosen last, as owner and as backup.
+
+## Details beyond the manual
+
+**Positions.** The log also has each thread's **position**: the stack of its last call, or of a later point at which it was stopped. A stop shows a replaying thread there, and does not wait for it. Only a step or a request for variables does.
+Above a quarter of the heap limit, the replays of a build take turns, and during a stop only those run that a debugger waits for.

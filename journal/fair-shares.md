@@ -90,3 +90,12 @@ The eight builds did not change. They are bound by CPU time: 31 s on each core, 
 - Two of six small builds still took over twice the idle time. They were not traced. A priority is set only at a command's start, so a large build's first commands can keep that of a light user.
 - One user's builds do not pass each other. The graph asks for more than any one of the 40 builds beside it, so no share would favour it.
 - Lending a stopped build's slots has no bound. Under 16 debuggers some nodes ran six commands on two slots while half of the nodes ran none, because a thread moves only once.
+
+## Details beyond the manual
+
+**Admission.** The user with the fewest running builds goes next, and equal ones take turns.
+Low builds do not count against normal ones, so up to twice that number can run. A low build starts when fewer run in all, or after eight normal ones have passed it.
+
+**Quotas.** Stored bytes are all copies of what a user's retained builds have produced or uploaded, on the nodes that answer within 2 s.
+
+**Demand.** A Ninja, test or Bazel build asks for little more than the pool has, and a queued build for nothing, so a ratio above 1 is a lower bound: grow in steps.

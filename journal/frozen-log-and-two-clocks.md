@@ -84,3 +84,7 @@ The budget has no mutant. Its test of a silent node in a round was an expected f
 
 The fault suite gave a pause 15 s beside a controller's fault. It now gets 5 s from the end of the failover. 40 faults had no violation.
 Tests on real processes still refresh a partial stop, because a loaded host can delay any node. The simulation has the strict check.
+
+## Details beyond the manual
+
+**The build clock.** A node starts its build clock at the reading in the directive to run, plus that directive's delay, which it knows from heartbeats. Directives and peers correct that reading, so sleeps also use the node's running time, which nothing corrects.

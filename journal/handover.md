@@ -67,3 +67,17 @@ The runtime cannot know whether a thread will run another large command ([storag
 |---|---|---|
 | storage-3 | Fixed | `TestDrainMovesAThreadThatNoLongerNeedsTheLargeNode`, `TestThreadReturnsToADrainedNodeForItsNextLargeCommand` |
 | K38 | Fixed: no thread is `lost`. The share of partial stops on starved nodes was not measured again. | `TestThreadThatLeavesALateNodeIsNotLost` |
+
+## Details beyond the manual
+
+**A leaving node.**
+
+- A thread that later needs a command too large for all other nodes: It returns for that command if the drained agent still runs, and otherwise waits for a large node.
+- An unsynced artifact: It stays unsynced. Those of ended builds move only while the other disks have room.
+
+**A frozen command on a leaving node.** After 2 s of a stop it is ended, and starts again after the resume. The debugger says so, and keeps its stacks and output, but has no shell, GDB or native variables for it. One that has [crashed](../docs/guarantees.md#what-a-debugger-has-shown-survives-one-failure) is awaited like a running one.
+
+**The list of nodes.** A node that has left disappears from `allstop nodes` after 3 s, unless it was drained. That takes 5 minutes if no other node has its labels and size, so that threads wait for its reboot; also if it ran out of time, or is a dead `--spot` node.
+
+**The steps.** A live node **hands a shard over** instead. The coordinator names a successor, which asks the owner to freeze the shard, and starts a new log from its state. One write to Raft then makes that log the active one.
+The owner reports the frozen threads until then, so stops stay complete. An owner whose backup leaves writes to the old and the new log until Raft has activated the latter. `coordinator/handover.go` has the steps.

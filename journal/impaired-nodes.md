@@ -78,3 +78,16 @@ A command or artifact operation that fails while the disk is short waits 5 s of 
 It fails if no other node has the thread's labels and room, or if the same threads have already left three full disks.
 
 Repair leaves 15% of a node's disk free (at most 3 GiB), unless the replicas fit nowhere else.
+
+## Details beyond the manual
+
+**Causes.**
+
+- `network`: For 4 s it has reached no other node with a ping of 2 KiB: Move.
+- `disk`: A write to `disk_probe` in its data directory fails or takes over 5 s, or the directory has under 5% of its space (at most 1 GiB) or inodes (at most 10,000) free. Also for 5 s after an artifact did not fit, and from the removal of `artifacts`, `commands`, `logs` or `views` until the agent restarts: Move.
+- `memory`: Under 5% of its memory is available (at most 256 MiB): Stay.
+- `resources`: In the last 5 s its agent has lacked descriptors or processes: Move.
+- `lag`: Its agent often waits over 50 ms for the CPU, or it has missed three stops in 10 s: Move, unless more than one node in eight lags.
+
+**Writes on a full disk.** A write that fails while the disk is short is repeated after its thread has moved, like a [command](../docs/commands.md#processes-and-disk-space).
+It fails only if no other node has the thread's labels and room, or if the thread has already left three full disks.

@@ -19,10 +19,10 @@ var (
 		Name: "allstop_slot_demand", Help: "CPU slots that commands use, wait for or have yielded, on all nodes.",
 	}, []string{"priority"})
 	userSlotTime = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "allstop_user_slot_seconds_total", Help: "Time for which a user's commands have held CPU slots, sampled once a second.",
+		Name: "allstop_user_slot_seconds_total", Help: "Time for which a user's commands have held CPU slots, sampled once a second. Each controller counts the whole pool.",
 	}, []string{"user"})
 	queueAgeGauge = metrics.Factory.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "allstop_build_queue_age_seconds", Help: "How long the oldest queued build has waited.",
+		Name: "allstop_build_queue_age_seconds", Help: "How long the pool's oldest queued build has waited.",
 	}, []string{"priority"})
 	admissionWaitTime = metrics.Factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "allstop_build_wait_seconds", Help: "Time from the submission of a build to its start on this controller.",

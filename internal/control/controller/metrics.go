@@ -33,7 +33,7 @@ var (
 	}, []string{"kind"})
 	buildGauge = metrics.Factory.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "allstop_builds",
-		Help: "Unended builds that are assigned to this controller.",
+		Help: "Builds of this controller that are queued, running or stopped.",
 	}, []string{"state"})
 	termCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "allstop_coordinator_terms_total",

@@ -14,7 +14,7 @@ var (
 		Name: "allstop_shard_reassignments_total", Help: "Times that a shard got another owner or other backups.",
 	})
 	endedBuildCount = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "allstop_builds_ended_total", Help: "Builds that this controller's coordinators have ended, by final state.",
+		Name: "allstop_builds_ended_total", Help: "Builds that this controller's coordinators have ended, by final state. Builds that were killed while queued are not counted.",
 	}, []string{"state"})
 )
 

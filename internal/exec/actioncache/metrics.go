@@ -17,6 +17,6 @@ var (
 		Name: "allstop_cache_stored_bytes", Help: "Size of this node's part of the action cache.",
 	})
 	evictedBytes = metrics.Factory.NewCounter(prometheus.CounterOpts{
-		Name: "allstop_cache_evicted_bytes_total", Help: "Bytes that were evicted from this node's part of the action cache.",
+		Name: "allstop_cache_evicted_bytes_total", Help: "Bytes that were evicted from this node's part of the action cache, by size or because the disk was nearly full.",
 	})
 )

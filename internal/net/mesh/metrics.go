@@ -8,7 +8,7 @@ import (
 
 var (
 	sentPacketCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
-		Name: "allstop_mesh_packets_total", Help: "Batches of frames written to nodes and routers.",
+		Name: "allstop_mesh_packets_total", Help: "Packets of messages and event logs written to nodes and routers.",
 	})
 	delayedPacketCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "allstop_router_delayed_packets_total", Help: "Packets that waited for the router's packet budget.",

@@ -23,7 +23,7 @@ import (
 const resourceCheckInterval = 500 * time.Millisecond
 
 var impairmentGauge = metrics.Factory.NewGaugeVec(prometheus.GaugeOpts{
-	Name: "allstop_node_impaired", Help: "1 while this node takes no work for the cause kind.",
+	Name: "allstop_node_impaired", Help: "1 while this node takes no work for the cause kind: network, disk, memory, resources or lag.",
 }, []string{"kind"})
 
 // Monitor holds the reasons why the node takes no work. Heartbeats carry one of them to the coordinators.

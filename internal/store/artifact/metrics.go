@@ -19,7 +19,7 @@ var (
 	lostArtifacts     = newCounter("lost_total", "Reads that found no copy on any node.")
 	syncDuration      = metrics.Factory.NewHistogram(prometheus.HistogramOpts{
 		Name:    "allstop_artifact_sync_duration_seconds",
-		Help:    "Time until two failure domains held a batch of artifacts.",
+		Help:    "Time until a synced batch of artifacts had its required copies.",
 		Buckets: prometheus.ExponentialBuckets(0.001, 4, 9),
 	})
 )
