@@ -48,7 +48,7 @@ func TestScenariosRunAgainstExistingCluster(t *testing.T) {
 func TestTeamScenarioRuns(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	t.Parallel()
-	const arguments = "--nodes 3 --users 2 --builds 2 --jobs 1 --duration 1s --warmup 0s --ci-builds 2"
+	const arguments = "--nodes 3 --users 2 --builds 2 --jobs 1 --duration 1s --warmup 1ms --ci-builds 2"
 	require.NoError(t, runScenario("team", append(strings.Fields(arguments), "--allstop", harness.GetBinary())))
 }
 

@@ -50,6 +50,8 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [build-limits](build-limits.md) | Refusing a build at its limits |
 | [pool-scheduling](pool-scheduling.md) | Real builds on 600 machines: placement, priorities, and shares between users |
 | [fair-shares](fair-shares.md) | Light users by their demand on the whole pool, and batching packets beside their commands |
+| [people-before-ci](people-before-ci.md) | Fair admission, low builds that yield their slots, quotas and `top` |
+| [user-groups](user-groups.md) | Groups in certificates, and sharing from the start of a build |
 | [build-time](build-time.md) | The order of commands, which threads move, and fair shares |
 | [placement-cost](placement-cost.md) | Quadratic work in the coordinator |
 | [wakeups](wakeups.md) | The cost of a mostly idle node |

@@ -1,0 +1,71 @@
+# People before CI
+
+## The problem
+
+At 814fc310, CI's builds filled the limit of running builds, and the queue was first in, first out, so a person's build of 2.5 s was still queued after 25 s.
+Once admitted, its commands waited for those of CI to end, apart from two extra slots on a node for a [light user](fair-shares.md). Nobody could see who used the pool without stopping builds.
+
+Only the chosen designs were built. The other options below were rejected by argument, and have no figures.
+
+## Admission
+
+`poolstate/admission.go` has the rule. A normal build starts while fewer than the limit of normal builds run. A low one starts while fewer than the limit run in all, or after eight normal ones have passed it.
+
+| Option | Why not |
+|---|---|
+| One limit, with normal builds first in the queue | The person still waits for a build of CI to end. |
+| Reserve a part of the limit | A limit of 1 has no part, and the reserve is idle at night. |
+| Suspend a whole low build | Its commands yield anyway. A build without slots costs only its coordinator and threads, so twice the limit is affordable. |
+| Age low builds by time | The state machine would need a command for each tick. A count of admissions is deterministic. |
+
+Among users, the fewest running builds go first. That alone is first in, first out at a limit of 1, where everybody has none at each admission, so users also take turns, and the end of a build ends a turn.
+
+The Raft log of an earlier release must replay to the same admissions, so fairness begins with the first submission that has `has_fair_admission`.
+The first version kept the turns from the replay of older commands. Controllers that began with different old snapshots would then have admitted different builds, so the turns are now derived anew at that submission.
+
+## Slots
+
+| Option | Why not |
+|---|---|
+| Only order the requests | A person waits for the running commands, which take up to minutes. |
+| Kill a low command | Its work is lost, and a long one never ends on a busy pool. |
+| Run both, the low one at a lower CPU priority | Commands already have nice 19. `SCHED_IDLE` is visible to tests, and a thread that gets no CPU is slow to confirm a stop. |
+| **Freeze it** | Chosen. The freezer of stops exists, and no work is lost. |
+
+- **One freeze has two causes.** A yield and a stop that each froze and thawed the processes would let them run between the two. `freezePeriod` lasts while either holds, so a stop finds a yielded command already confirmed, and costs nothing for it.
+- **Memory.** No low request is granted while a yielded command could go on, so the low commands of running builds hold at most the node's slots. A frozen command does not grow, but the others do, so below a tenth of free memory the yielded ones are killed and run again.
+- **A failure after a yield** may come from the command's own timers. It runs again through the executor's retry policy, and that run keeps its slots; otherwise a test that always fails might never give a result. The cost is that a person can wait for such a run.
+- **Starvation.** The first design promoted a command for good after 30 s of waiting, with which a test of ten minutes would hold a slot against people. Turns of 5 s after 20 s give CI a fifth of one slot on a saturated node. Its running time repays that debt, or short builds of people would add up to a turn.
+- **Placement.** Heartbeats count the slots that would be yielded. A normal build takes those as free, and low load only breaks ties. Low demand does not count in the shares of light and heavy users.
+
+## Quotas
+
+They are in Raft, not in flags, because CI needs other limits than a person, and a change should need no restart. Stored bytes are asked of the nodes when a user with such a quota begins a build.
+A counter in Raft would need a write for each artifact, and sizes in heartbeats would list thousands of retained builds. The cost is a pass over each node's index for each such build, which has not been timed on a large store.
+
+## Figures
+
+`allstop top` took 105 to 758 ms, with a median of 160, in 20 calls on 300 nodes of one 32-core host, with 40 builds, 600 running commands and 11,400 waiting ones.
+
+Target 30 has not been measured on a quiet machine.
+
+Two earlier versions of `bench team` gave no figure. Jobs with the whole tail of real compile times made the idle runs alone take minutes.
+The first also measured the makespan of 300 small builds, which showed another problem: see below.
+
+## Left open
+
+- With 100 builds of two jobs on three nodes, 71 commands waited on one node while the others were nearly idle. The likely cause is that all coordinators see the same free slot in a heartbeat and move a thread to it, and a thread moves only once.
+- A test that exits with 0 and fails by a pattern in its output is not known to the node as failed, so it gets no free run.
+- Traces, critical paths and the list of running commands count a yield as the command's time.
+- Starlark threads and the transfers of a low build do not yield.
+- A running build can store more than its owner's quota, and a user cannot free space before the retention ends.
+
+## Tests
+
+| What | Test |
+|---|---|
+| Order of admission, also from old logs and snapshots | `poolstate/admission_test.go` |
+| Yields, turns, and the bounds under random requests | `command/yields_test.go` |
+| A yielded process does not run at a resume | `TestYieldedCommandStaysFrozenThroughStops` |
+| Timeouts | `TestTimeoutLeavesOutYields` |
+| Stops, failovers, reruns, quotas, `top` and the dashboard | `test/operations/priorities_test.go` |
