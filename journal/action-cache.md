@@ -49,3 +49,9 @@ To depend on the times themselves would make every fresh checkout a miss, becaus
 of archives and compressors instead. The same check finds a private key, which came back unchanged after it was removed for rotation. libgit2 without its tests still has 182 hits for 182 edges.
 
 What remains cannot be observed: a time or a random number in any other form, and a decision such as `test -nt`.
+
+## Details beyond the manual
+
+**Storage.** After each command, the node verifies its copies of the files that the command has read. When a node joins a pool of N nodes, about one command in N + 1 runs again.
+
+**Why some runs are not cached.** A failure may be transient, and a server's answer may change. Another node may show a hidden path. A clean build must not get an old `__DATE__`, `__TIME__` or `__TIMESTAMP__`. The warning of `#pragma GCC dependency` depends on file times. A hit would not repeat a change to a file of the node. Nothing is recorded without namespaces.

@@ -40,3 +40,7 @@ One difference remains on purpose. At a timeout `ctest` kills the descendants th
 | signals-4 | Withdrawn: `meson test` leaves that process too | The same |
 | clients-57 | Fixed | `TestInterruptedTestRunsItsCleanup`, `TestConsoleCommandSurvivesTerminationOfTheBuild` |
 | clients-56, for Meson | Fixed | `TestMesonTestOnANodeLeadsASession` |
+
+## Details beyond the manual
+
+**Timeouts and interrupts.** A test ends as under its own tool. At a timeout or an interrupt, the process group of a Meson test gets SIGTERM, and SIGKILL 0.5 s later unless its first process has exited. A CTest test is killed at its timeout, and gets the signal of an interrupt, after which Allstop waits for it. A second Ctrl-C ends Allstop at once. If a node has to kill a process of a Meson test, the changes of that test are discarded, and its output says so.

@@ -110,3 +110,17 @@ Nested rules below directories without rules were first sought in only 50,000 en
 - A copy outside the project and the paths that commands name, which a later command reads without a declared input from the first; likewise content that a daemon of an earlier build keeps.
 - The record of another build directory, or what a concurrent invocation adds to this one.
 - Excluded text in a command line, which the pool gets with the edge.
+
+## Details beyond the manual
+
+**The rules in full.** A rule of an [`.allstopignore`](../docs/workspace.md#allstopignore) excludes what it matches below its directory, also through links, in the build directory and for debuggers. A removed rule applies until the build ends.
+If it is in the project, or in or above a directory that the project links to or names, it also excludes the target of a link that it matches. As in Git, rules and links in an excluded directory do not count. An unlistable directory is excluded.
+
+What a local command writes after reading an excluded file is excluded too, wherever it is and in every build directory, until you delete it or `!path`, without a wildcard, releases it.
+That covers all changes, also yours, until no local command runs; after a kill of the client, until the next build. From then on local commands are observed, which disables `sudo` in them; tests and console edges are not, and count as readers.
+In a project with rules, a command that Allstop did not see counts as a reader too, unless its depfile shows otherwise. Ninja's log dates its runs, and the inputs of `build.ninja` are the depfile of the configuration.
+
+Allstop cannot know a rule or link in a directory that nothing has led to yet. Nor can it tell your own files from a copy that was made outside Allstop and that neither a line of Ninja's log nor those inputs account for, as by `cp` or by CMake's `file(READ)`.
+
+**Withheld output.** The output of a command on your machine may quote such a file. It stays there if the project, or a path that a command or this output names, has an `.allstopignore`, or if it contains a private key. The pool gets a notice instead. Under the same condition, debuggers see `(withheld)` for each argument of its processes that is not in its command line.
+For a warning or a failure, the notice names the file on your machine that has the text, so you can read it after `--detach` too. That file is below `~/.cache/allstop/withheld`, or `.allstop/withheld` in the build directory if the former cannot be written. It has its own `.allstopignore`, and a later build may remove it after 7 days.

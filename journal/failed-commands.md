@@ -106,3 +106,10 @@ At a limit on kept commands, the build with the most loses its oldest. The sourc
 | `outputs/` | The declared outputs that exist so far. For a Ninja edge, all that it has written. |
 | `stdout`, `stderr` | Its output so far |
 | `rerun.sh` | Runs the command with its environment and your installed programs in `run/`, a fresh copy of `inputs/`. Arguments go in front of the command, as in `rerun.sh gdb --args`. |
+
+## Details beyond the manual
+
+**After `check = False`.** The same, until the thread calls a builtin that waits or that another thread can notice. `print`, `fail` and the builtins for artifacts do not count. So that they hold no ports or locks, timed-out processes become core files once the thread has run about a million instructions, or before it transfers an artifact between nodes.
+
+**The export of an edge or test.** For a Ninja edge or a test it mounts the copy at the original paths, which needs Linux with user namespaces and an `unshare` with `--map-user`. The command has your uid and gid.
+That copy has the declared inputs and the files that the command had read, with their permissions and times. The script hides the paths that the command found absent, and takes any other file from your machine, through an overlay that leaves it unchanged. That needs Linux 5.13, and a DIR that is not on an overlay or NFS.

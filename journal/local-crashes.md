@@ -35,3 +35,8 @@ Without either, the debugger's notice names both.
 - A process that has left its group, as under `timeout`, is not matched with its core file.
 - Where the pattern is a pipe, `coredumpctl` or Apport has the file, and Allstop does not fetch it. The pattern is global, so no test could set it.
 - The traced run has no filter, so a repaired program with LeakSanitizer fails in it. The next restart is not traced.
+
+## Details beyond the manual
+
+**Tracing of local commands.** On amd64 local commands are followed too, except for console edges. A process is released when it gains privileges, as `sudo` does, or uses `ptrace` or reads its `TracerPid`.
+While the client is suspended, they wait at their next fork or exit, and so do their timeouts. `ALLSTOP_TRACE_CRASHES=0` leaves them all alone, so that you can attach your own GDB. An untraced crash has a stack only if the kernel puts its core file in the build directory or a fixed one.

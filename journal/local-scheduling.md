@@ -34,3 +34,8 @@ A process can only inherit a session, so a launcher now starts the members. That
 - Writing a nice value to `/proc/PID/autogroup` is limited to ten writes a second without privilege, and does nothing about the compilers.
 
 A member that is restarted later has another session. 575ed13 would also have gained from this change, so the comparison is of the two products, not of their message paths.
+
+## Details beyond the manual
+
+**What stays on the client.** and what ends sooner there: small rebuilds, archives of new objects, and chains of commands that each take under 0.1 s. `--explain` gives the reason for each edge.
+   A small rebuild of only compilers, linkers and archivers does not contact the pool, so no debugger can attach to it, unless you pass `--json`, `--detach` or `--label`.

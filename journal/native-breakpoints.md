@@ -65,3 +65,7 @@ A breakpoint adds 5.4 to 6.0 ms to a small C++ command on one core. Slots for th
 ## Open
 
 - A program cannot gain privileges while a tracer without them follows it.
+
+## Details beyond the manual
+
+**Logpoints on the client.** A local process waits until the debugger has the message.

@@ -96,3 +96,15 @@ A selected thread has its native frames as before, and a command that waits for 
 | That, and no native frames above 64 commands | 71 / 98 | 36 |
 
 Target 4 on one host is still missed. A profile of `bench storms` with 25 listings of 4,000 stacks had two thirds of its CPU time in the benchmark's own client, and one third in the adapter. I changed neither.
+
+## Details beyond the manual
+
+**Frames and sources.** Frames have function names where the program has symbols, and lines and inlined calls where it was compiled with `-g`. Debug information
+comes from the program itself, its `.gnu_debuglink` or `.dwo` files, or `/usr/lib/debug`. The C library gets names only, and so does code whose `.dwo` file is missing or from another compilation.
+
+The text of a source file is the input that its compiler had under that name, which the node finds through the commands that produced the program. There is no text if those had
+different files of that name, if the compiler's command has changed one of its inputs, or if the program or a part of it has been synced.
+For a Ninja edge or a test, it is your file of that name, if Ninja's logs show that it was compiled into the program and has not changed since, and it is not [withheld](../docs/security.md#secrets).
+
+**Core files for GDB.** The core file takes as much disk as the process has private and shared memory, until GDB exits.
+GDB cannot access memory that the process excludes from dumps. Unless the agent runs as root, the same holds for shared pages that this process has not touched.

@@ -24,3 +24,19 @@ libgit2 without its tests has 182 edges. Three controllers and three nodes share
 | One edit | 0.97, 0.86, 0.80, 0.82, 0.72 s | 0.91, 0.89, 0.87, 0.87, 0.78 s |
 
 `git ls-files` alone took 38 to 67 ms, which matches the difference of the medians. A build without changes does not call it.
+
+## Details beyond the manual
+
+**Tested projects.** Every file that these builds write equals Ninja's, except logs and Cargo's fingerprints, which differ between two runs of `ninja` too. None has an `.allstopremote`.
+
+| Project | Generator | Edges | CPU time on the pool |
+|---|---|---|---|
+| LLVM 14: `llvm-as`, `llvm-dis`, `FileCheck` | CMake | 679 | 98% |
+| protobuf 3.21 | CMake | 403 | 99% |
+| GLib 2.74 | Meson | 1,421 | 97% |
+| Crashpad of May 2022: the handler and two tests | GN | 298 | 99% |
+| libgit2 1.5.1 | CMake | 632 | 99% |
+| fmt 9.1 | CMake | 69 | 99% |
+| GoogleTest with Clang's precompiled headers | CMake | 23 | 99% |
+| GNU Hello as an autotools `ExternalProject` | CMake | 10 | Only the outer project |
+| A Cargo library in a C program | CMake | 3 | Only the C program |

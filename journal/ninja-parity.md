@@ -87,3 +87,8 @@ The number of fields may not exceed the compressed size. The most repetitive dum
 ## The time of the suite
 
 All modes of all cases took nine minutes on two cores that other work shared. Nine tenths of that was on a pool. The quick set now runs every case without a pool, and three random graphs with one.
+
+## Details beyond the manual
+
+**Interrupts.** Ctrl-C waits for the commands on your machine, so it does not end a build whose console command handles it, as GDB does.
+An interrupt, or quitting the debugger, removes only the outputs of commands that it has interrupted on your machine. Other unfinished edges keep their files, and stay out of date.

@@ -100,3 +100,10 @@ It is off by default: the directory is not what Ninja would leave, the next buil
 
 The client ends with its build, but a failed command must open the next day. A process that lingers was rejected. The client leaves the command's directory, its added variables and the core files of a timeout in the user's cache directory.
 `shell` and `gdb` then start a session there with the agent's own code. [Local crashes](local-crashes.md) came later.
+
+## Details beyond the manual
+
+**Unknown commands.** A wrapper or another program with a tool's name is unknown, also if only the compiler starts it. So are GCC's `specs` files and Clang's configuration files.
+   It skips `sccache`, and `ccache` unless a setting such as `base_dir` or `compiler` can change the result, because the pool has [its own cache](../docs/cache.md).
+
+**`--targets-only`.** If you asked for a link or a thin archive, or if an accepted edge must run again, all are downloaded.

@@ -37,3 +37,22 @@ A checkout that is reached through a link is not mapped, because the flags have 
 
 A breakpoint by absolute path never hit in a file of Clang that has no parent in common with the directory of its compilation, as with `/src` and `/build`, with or without the flag. Go's `debug/dwarf` joins even an absolute name of DWARF 5 to its directory.
 The unit's own name now corrects that (`TestAbsolutePathMatchesInAUnitOfClangFromAnotherDirectory`). A skeleton of split DWARF has no such name, which was not tried.
+
+## Details beyond the manual
+
+**Absolute paths.** If a compilation has absolute paths, as under CMake, the first build in another directory runs only its preprocessor, to see whether they reach the code.
+
+**Results that stay with their directory.**
+
+| The result stays with its directory if | To share it |
+|---|---|
+| An output names the directory, as with `-g`, `assert` or an RPATH | Use `--map-paths`, or your own `-ffile-prefix-map` for the source and the build directory. |
+| The command has such a map, which also matches a file outside the project, or a source has an absolute path in `#line` or `#include` | |
+| An output could hide the name: compressed or split debug information, link-time optimization, coverage, sanitizers, plugins, Clang's `__PRETTY_FUNCTION__`, or anything but object code | |
+| The command has a flag that is not on [the list of safe ones](../internal/exec/actioncache/relocatable_commands.go), which has the usual flags for warnings, optimization, targets and linking | |
+| It has a variable, a redirection, a wrapper script, or any program beside one compiler or linker, `ar`, `ranlib`, `rm` and `ln` | |
+| It reaches the project through a link from outside or an absolute link, or reads a file that names the directory | |
+| The command has a response file, or for GCC an `-isystem` that is relative or comes with a link in the project, or is a link with `-g` or an absolute path into the project | |
+| The command has a program from `--remote` | |
+| The directory's path has other characters than ASCII letters, digits and `_.+@-` | Rename it. |
+| The build directory is inside the source directory for one user only, or the directories have other names there or below a mapped directory | Use the same layout. |

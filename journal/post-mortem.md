@@ -64,3 +64,8 @@ ZIP gives checksums, random access and tools. Every entry is verified at the ope
 length: the result is an error or the same content.
 
 Sources of native frames go into a dump only from the submitted workspace. For a Ninja build the debugger also shows local files that debug information names, and a command could name any.
+
+## Details beyond the manual
+
+**Timeouts of a cut.** The cut waits for threads that are being recovered on another node. The threads of a node that is silent at that moment, or takes longer than 6 s, are listed as in a [partial stop](../docs/debugging.md#partial-stops).
+Native stacks that take longer than 3 s are left out.

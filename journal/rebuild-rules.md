@@ -101,3 +101,16 @@ Ninja, Allstop alone and Allstop with three nodes ran the same number of edges a
 - **`gtest_discover_tests`** is one `POST_BUILD` step among many, and runs the user's program. The longest understood start of an `&&` list now runs on the pool, and the rest on the client. The edge remains a script.
 - **`CLANG_FORMAT` and `CDPATH`** kept every command local. Sending such variables could leak a secret, so a variable now counts only for the commands that may read it.
 - **A cache miss** names all parts of the key, since a hash cannot say which one differs.
+
+## Details beyond the manual
+
+**The logs.** An edge runs when Ninja would run it. Allstop writes `.ninja_log` and `.ninja_deps` as each edge ends, and marks the edge as out of date there before it starts, so you can alternate between both tools, even after a failure or a kill.
+It keeps the version of an existing log, and gives a new one that of your `ninja`.
+
+**Compilers that cannot be observed.** Of what a server compiles, as for `sccache`, Allstop knows only the depfile and the include path. So it does where `ptrace` is refused, but then the edge runs again once it can be observed.
+
+**Changes that follow Ninja's rule alone.**
+
+- those made while a script ran, between Allstop's last build and the last write to the log after a build by Ninja, or after a kill. A removal has no time of its own, so after Ninja it counts as the last change of its directory;
+- those of a file that an edge declares as its output, for the other edges;
+- those that a command makes to an earlier output, as `strip` does, to the entries of a listed directory in the build directory, or to the paths of an edge that it needs.

@@ -123,3 +123,14 @@ commands wrote, so it too has their account, and opens files only in their view.
 Only the process that submitted a Ninja build can join it as its client: it proves that with a random key, of which the pool stores a digest.
 
 A node accepts an artifact's handle from a client only if the same build pins it at its holder. Otherwise the answer is the same as for an artifact that does not exist.
+
+## Details beyond the manual
+
+**What every user sees of a build.** The owner, main file name, state, priority, counts of threads and slots, reason for waiting, and who stops or debugs it.
+
+**Revoked controllers.** A controller that loses its quorum closes its users' connections, and clients and nodes learn of a revoked controller from the others.
+
+**Durability of audit records.** A record is on the disks of a majority of the controllers before its request succeeds; during an election, in `pending-audit` in their data directories. Those of a debug session's pauses, resumes, steps and breakpoints are only in their memory by then,
+which survives the crash of one controller of three. A crash can also leave the record of an action that did not happen.
+
+**Native logpoints on the client.** Native conditions and logpoints apply there only if they are the owner's, and a logpoint's text is encrypted with `~/.cache/allstop/logpoint.key`, so only that machine can show it.

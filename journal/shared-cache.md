@@ -100,3 +100,10 @@ The budget is 0.19 s, and a build of almost nothing takes half of it. Even with 
 So lookups without threads were not built. The target also needs a start and an end in about a third of their time.
 
 Calls to the cache go through the routers. Each command asks a node that it may never ask again, and on the real machines the first packet of a pair can take seconds. That was not measured there.
+
+## Details beyond the manual
+
+**What a hit compares.** File times count only for Clang's precompiled headers and modules, and for a file of the node that a command examined without reading it.
+
+For a Ninja edge, `PATH` only has to lead to the same programs, and `/etc/ld.so.cache` to the same libraries.
+A compilation also ignores the umask and the permissions of its inputs.

@@ -158,3 +158,14 @@ An audit found that `gdb` opened a failure on the client with a program that had
 
 `gdb` and `shell` still end with a restart of the node's agent, or after 24 hours. Only the stacks and their sources are replicated.
 Clicking a frame while VS Code was still opening the same source by its reference was the likely cause of one "The editor could not be opened". The test now leaves that opening to VS Code.
+
+## Details beyond the manual
+
+**The JUnit file.** That file is empty until then, and lists the tests that an interrupt has cut off as failed.
+
+**Unusual tests.** `ctest` also runs a test whose program does not exist when the suite starts, one whose definition is not UTF-8, one with a relative `WORKING_DIRECTORY`, and one with `RESOURCE_GROUPS`, of which only one runs at a time. A stop counts against the timeout of such a test.
+A selected test whose name is not UTF-8 is refused. In a multi-config directory, a test that needs a configuration fails, as under `ctest` without `-C`.
+
+**Order.** Within those rules the longest tests start first, by their last durations under Allstop, or else under `ctest` or `meson test`. Tests that have never run start before all others.
+
+**Repetitions.** They run one at a time on your machine, in a test that has a lock or is serial, and under `--label` if they use the network.

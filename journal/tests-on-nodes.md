@@ -77,3 +77,7 @@ A model that wrote none of the above checked the four rows that were left.
 
 The review also found the user's values of `HOME`, `PATH` and `ASAN_OPTIONS` in event logs, and those of `--env` in that of Meson's build. The former now arrive with the private answer, and the node keeps them in memory for `shell` and `export`.
 The latter are no longer options of that build. `TestValuesOfTheUsersVariablesAreNotStored` searches the dumps of both builds.
+
+## Details beyond the manual
+
+**Metadata.** `stat` shows your machine's owners, link counts and inode numbers. Outputs keep theirs on your machine. As in a container, pids are arbitrary, and the limit on core files is the node's.
