@@ -44,3 +44,7 @@ The mutant `call-ignores-site` fails seeds 1 and 2, in schedules 15 and 13. `cal
 
 **Retries.** Only a retry does. It cuts the history at the checkpoint, and keeps the removed effects, with the inputs that led to them, as **redo steps**.
 `MatchCall` in `threads/shard` then classifies each call: a **repeat** gets the earlier result and has no effect, a **fresh** call runs, and one that has **diverged** fails the thread.
+
+**What a new attempt gets.**
+
+- A call with the same call stack, and the same count of such calls since the last message or effect, gets the same time, node or timeout of `receive_message`, and a command the same `cached`, `reason` and `tools`. A `math` call is identified by its arguments instead. The attempt may add or omit any of these calls.

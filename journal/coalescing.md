@@ -100,3 +100,6 @@ The cost is that a stop whose marker is lost, or whose waker's backup has failed
 **Turns and delivery rounds.** Before a node closes its gate, it gives each thread that woke together with the first one turn, which is counted in steps, not in time.
 If the reports show a message in flight to a thread that waits in the same code as one that has hit, its sender's and its receiver's nodes run a **delivery round** and report again.
 Rounds repeat while they add hits. In the first 60 ms, up to ten also pass through other code.
+
+**The limits of a storm.** Threads that hit together share one stop, as do those that they [wake in turn](../docs/architecture.md#what-a-stop-waits-for) within the stop's 230 ms, or within 60 ms through other code. A later hit is never lost: `refresh` or the next stop shows it.
+A complete stop that may lack such a hit names the cause in [`timing`](../docs/debugging.md): `time` for a delay of 150 ms, `work` for two million steps on one node, `clock` for a node that has resumed or stopped late, or `recovery` for threads that move.

@@ -113,3 +113,7 @@ No command can create such an entry on the host.
 
 Without namespaces, commands run below `/tmp/allstop-commands-UID`, at a path that derives from the pool, the build, the thread and the
 command. A lost output is therefore regenerated with the same digest, but two builds may differ in recorded paths.
+
+## Details beyond the manual
+
+**Hidden paths.** For that, the directory of a hidden path keeps the entries that it had when the command started, and the command cannot add or remove any. The same holds for its ancestors, up to one that contains the data directory.

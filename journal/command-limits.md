@@ -61,3 +61,9 @@ The supervisor samples the number of threads. From Linux 6.14 on, and from 5.14 
 Under a separate account, all commands together cannot take the agent's part on any kernel.
 
 The files of a command that is killed for its disk use are removed at once. A command of any build that has failed meanwhile runs again, and so does a write of an artifact.
+
+## Details beyond the manual
+
+**Descriptors.** It has fewer unless its `RLIMIT_NOFILE` allows 256 descriptors, and 16 for each slot.
+
+**A node that is too small.** A thread that a failure or a drain has left on too small a node does not fail. It waits until its whole shard has moved to a larger one.

@@ -72,3 +72,12 @@ the filter lets pass, and leaves all else to the notification. That would turn 6
 
 - Listing a directory fetches all its files, and `stat` fetches the content. [Cold builds](cold-builds.md) adds the prediction of undeclared files.
 - A root that the node lacks costs one bind mount for each entry of its deepest existing ancestor. With one root below `/` and one below `/usr`, `/bin/true` takes 7.7 to 9.3 ms (`BenchmarkStart`).
+
+## Details beyond the manual
+
+**Commands that cannot be recorded.**
+
+| The command | Result |
+|---|---|
+| Uses a system call newer than Linux 6.10 | The call fails with `ENOSYS`, as on an older kernel. |
+| Mounts a file system or changes its root; runs a 32-bit program on ARM64; uses `ptrace` on a host that has its own seccomp listener, as WSL 2 can | A Ninja edge runs on your machine, a command with a tree fails with the reason, and any other is not cached. |

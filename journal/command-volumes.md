@@ -46,3 +46,11 @@ The wait for the end of a shortage is limited, because a local cluster on a disk
 ## What remained
 
 Forks, kills for memory, host paths, untraceable threads and asynchronous I/O: see [watched-commands.md](watched-commands.md).
+
+## Details beyond the manual
+
+**Shortages.** A command's files are in a private tmpfs.
+If they exceed 2 GiB, or what its processes leave of the memory of its slots, it starts again on the disk.
+Without namespaces or before Linux 6.6, all commands run there. A node refuses to start with `vm.overcommit_memory=2`.
+A command is slower, because the node traces its system calls, if it writes to any disk or uses inotify, or if its host is near its limit on threads or can reach `fs.file-max`. A refused write, fork, file, watch, terminal, key or signal, or a kill by the kernel for lack of memory, discards the run.
+The node cannot check a thread that the command itself traces, so it does not cache such a run if that has written to a disk. On a host with its own seccomp listener, it checks only [recorded](../docs/commands.md#what-is-recorded) commands.

@@ -172,3 +172,8 @@ one again is therefore always right, after a reconnect or a failover.
 
 Besides `refresh` and a thread that becomes `unreachable` or `lost`, two events cause a new revision. One is the late list of threads after a failover, described above. The other concerns a node without threads, which can still hold a message in flight from a thread that has ended. If that node
 fails, the message can no longer be shown, so a new revision leaves it out and is not `complete`. The message is still delivered after the recovery.
+
+## Details beyond the manual
+
+**Stops that wait longer.** A stop waits longer in three cases: up to 3 s if the only hit is on a node that has not reported, up to 4.5 s after a coordinator has failed, and up to 3 s if `main` has no node yet.
+A new coordinator learns the threads from their nodes or from those nodes' backups. While all of those are silent, the stop is partial, can lack those threads, and names their node in `unlisted_nodes`.

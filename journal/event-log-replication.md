@@ -138,3 +138,6 @@ A thread replays behind a closed gate too, since replay has no effects. A node t
 
 **Positions.** The log also has each thread's **position**: the stack of its last call, or of a later point at which it was stopped. A stop shows a replaying thread there, and does not wait for it. Only a step or a request for variables does.
 Above a quarter of the heap limit, the replays of a build take turns, and during a stop only those run that a debugger waits for.
+
+**What a debugger has shown.** Recovery brings a thread back to the variables, messages and log lines that you saw, because a node gives them out only once a backup has the events that led to them.
+Stacks reach the backups shortly after the stop. Without one, a thread that is still replaying is shown on the line of its last call, which has already returned. A command that was running starts again, and fails with any crash at which a debugger has stopped unless it repeats that crash.

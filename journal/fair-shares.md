@@ -99,3 +99,13 @@ Low builds do not count against normal ones, so up to twice that number can run.
 **Quotas.** Stored bytes are all copies of what a user's retained builds have produced or uploaded, on the nodes that answer within 2 s.
 
 **Demand.** A Ninja, test or Bazel build asks for little more than the pool has, and a queued build for nothing, so a ratio above 1 is a lower bound: grow in steps.
+
+**Light users.** A user is **light** while asking for at most an equal share of the pool, and for half as much as the busiest user. Commands and the CPU time of Starlark threads both count.
+A light user's command gets an extra slot at once, if memory is free, and a higher priority, so a small build does not wait behind large ones.
+While it runs on a node without an idle CPU, that node batches messages for up to 30 ms.
+
+**Yielded commands.** That time does not count towards its timeout. A stop counts it as frozen, and a resume does not thaw it. Starlark threads and commands on the client do not yield.
+
+Its own timers go on, so if it then exits with an error, times out or lacks an output, it runs again without using a retry, and that run does not yield. A crash at which a debugger has stopped counts.
+Yielded commands hold at most the memory of the node's slots, and are killed and run again if less than a tenth of its memory is free.
+Once others have kept all low commands of a node from running for 20 s, one runs for 5 s.

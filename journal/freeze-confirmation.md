@@ -121,3 +121,8 @@ uninterruptible sleep also marked the threads that only waited for a CPU slot. E
 The same flag hid a worse case. A regeneration's command has no thread, so if no other thread of the node was in `run_command`, the report named nothing and the stop
 counted as complete. The node now sends no report until that command has confirmed. A field for it in the report was not built: a debugger shows only threads.
 If the node has no thread at all, the stop still counts as complete, as it does with a silent node without threads.
+
+## Details beyond the manual
+
+**Signals.** Neither method sends a signal, with one exception. Without a cgroup, a process that has a sanitizer or cannot be traced gets
+`SIGSTOP` and `SIGCONT`, and one under the command's own debugger gets `SIGURG`.

@@ -88,3 +88,6 @@ Tests on real processes still refresh a partial stop, because a loaded host can 
 ## Details beyond the manual
 
 **The build clock.** A node starts its build clock at the reading in the directive to run, plus that directive's delay, which it knows from heartbeats. Directives and peers correct that reading, so sleeps also use the node's running time, which nothing corrects.
+
+**Delays.** A delay has passed only once both the build clock and the time for which its node has run the build have advanced that far. A node that resumes late therefore ends a delay that spans the stop late by as much.
+`sleep_until_ms` needs only the build clock. A node that has not yet heard of a stop counts it as build time, so a thread's `get_time_ms` there can stand still afterwards until the build clock has caught up.

@@ -83,3 +83,7 @@ Messages were slower at the median, with 19 to 24 ms against 7 to 8, and equal a
 
 Two older figures, for comparison: 1,000 storms of 575ed13 on Fleet, with pending messages fetched at every 15th stop only, had a p50 of 28, a p99 of 55 and a maximum of 153 ms.
 With coalescing limited to 50 ms and Host confined to 24 cores, 25 of 2,001 epochs held only part of a storm.
+
+## Details beyond the manual
+
+**The end of the log.** A build that fails or is killed first collects the lines that its live nodes have printed, and takes those of a silent node from its backups. Only if more has failed does the log say that lines may be missing.

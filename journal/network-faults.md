@@ -51,3 +51,7 @@ while a controller reaches no node, and stops under loss are still partial. Thos
 went on to sync the outputs of steps 3 to 7 to other nodes. The task was then recovered at step 5 and retried from step 3, and the suite could download the
 output of step 7. No stopped thread ran. The check assumes that no earlier attempt is four steps ahead, which a node that keeps its peers can break. The check is unchanged,
 so it can recur with the kinds that cut a node off from controllers.
+
+## Details beyond the manual
+
+**A broken link to the coordinator.** A node that cannot reach a build's coordinator counts as dead for that build. If two of its nodes cannot reach it, or all nodes with some label cannot, the build moves to another controller.

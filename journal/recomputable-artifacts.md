@@ -109,3 +109,7 @@ report an impairment and move its threads for the sake of a cache. With 60 rebui
 | An output of up to 4 MiB, to a node | Through a dedicated router, if the pool has one |
 | A larger file, to a node | From its holder or an earlier reader |
 | Download | Through all controllers, by priority, in ranges of 4 MiB |
+
+## Details beyond the manual
+
+**A producer with a bad disk.** If the producer's node has a full or broken disk, another node with its labels does this. If there is none, the reader fails with the disk's error, also with `check = False`.

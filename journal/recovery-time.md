@@ -37,3 +37,7 @@ The host has 32 cores. Three runs missed 6 s, at load averages above 300, when a
 
 The verdict takes 4 s of each. Beyond what is tolerated, 40 of 60 nodes without zones failed the builds after 30.4 to 31.0 s, against 40.1 to 40.7 s before. With all 60 dead it took 37.9 to 38.2 s, since no node can store the log. A failover during the wait begins it again.
 The silent spot nodes and the two rows with a coordinator ran before the changes above. Separate machines were not used.
+
+## Details beyond the manual
+
+**A queued build after the loss of the whole pool.** A queued build waits, and `ps` says so, until nodes with its workspace are back, or all but one of the missing nodes are back or removed.

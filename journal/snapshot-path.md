@@ -98,3 +98,11 @@ The adapter and the terminal passed the refusal on: for `allstop/snapshot`, whic
 
 The regression test found two wrong answers. A `variablesReference` of a message was an index into the newest list, so after a revision it expanded
 another message; such references now name their revision. And the `Command` scope of an unreachable thread was empty instead of an error.
+
+## Details beyond the manual
+
+**Messages without values.**
+
+- If a node without threads fails, its pending messages beyond the stop's first 32 MiB are listed without values until a `refresh` after the recovery.
+
+**The scope `Messages`.** If nodes without threads hold over 32 MiB of messages and one fails, its values can be `<unavailable: its node has failed>` until a `refresh` after the recovery; an unknown sender and sequence are 0.

@@ -70,3 +70,9 @@ My guess is a growing backlog of messages, since the build then runs only in sho
 Against 9aba816 on Host, alternately, 500 storms each (p50 / p99 ms): 50 / 119, 32 / 52 and 34 / 65 against 17.5 / 32, 17.6 / 35 and 18.3 / 36. The host was contended in the first and
 third run of the baseline, and in the third of the other. On Host the coordinator needs 3 ms at p50 and 14 at p99 to queue 300 directives, against 1.0 and 1.7 on a machine of its own, so it is
 probably preempted by the nodes that it wakes. Queueing all directives before the first is written is the next thing to try there.
+
+## Details beyond the manual
+
+**The fields of `timing`.** In `timing`, `firstHitUnixNs` (0 for a pause) and `openUnixNs` are the wall clocks of the first hit's node and of the coordinator.
+`broadcastNs`, `medianReportNs`, `lastReportNs` and `publishNs` count from the opening of the epoch. `slowestParkNs`,
+`slowestFreezeNs` and `slowestTotalNs` count from the moment at which `slowestNode` received the stop. `coalescingLimit` says why a [storm](../docs/guarantees.md#a-storm-is-one-stop) may have split.

@@ -79,3 +79,7 @@ A span with the detail `unfinished` still runs, or its end was never reported. T
 | A node loses its link to the coordinator within 4 s of the end of a build | The span of a regeneration on that node may be missing. |
 | An epoch is saved after about 1 s | It is missing if the coordinator crashes sooner. The nodes' spans survive that. |
 | The size of a trace; 100,000 unsaved records in a shard | Later spans are left out, and a marker says so. |
+
+## Details beyond the manual
+
+**An incomplete trace.** That happens if the build ends while a node is out of contact, if the pool cannot store the trace in time, or at the trace's [limit](../docs/limits.md#logs-and-commands).

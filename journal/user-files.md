@@ -68,3 +68,18 @@ Four nodes with two slots and one controller, confined to 8 cores of an idle 32-
 **The target of 15 ms is missed.** Between these commits, sessions began to remember walked directories and interpreters, and the sandbox to skip the mounts that the new root covers. None of that shows above the noise.
 A profile on a loaded host divides the agents' time: interception 35%, of which the view is 10; creating and removing about 16 directories 14%; storing outputs and the cache entry 7%; frames and Go's scheduler about 20%.
 A timer slack of 1 ms for Go's monitor thread saved the agents about 3 of 29 ms there. It was not kept, because its effect on stops was not measured.
+
+## Details beyond the manual
+
+**File operations on a node.**
+
+| On these files | Behaviour |
+|---|---|
+| Permissions | The command owns every file. The owner can always read a file and write to a directory. There are no setuid, setgid or sticky bits. Only a [test](../docs/tests.md#where-a-test-runs) sees the real owners and bits. |
+| Your own permissions | An edge or test runs on your machine if it changes, or asks to write to, what you do not own or may not write; if it uses a program that either you or its owner cannot execute; or if it writes into a directory with a default ACL. |
+| Renaming a directory that the command did not create | Fails with `EXDEV`, as in a container. `mv` then copies it. A test runs on your machine instead. |
+| Hard links | Become separate files. |
+| Times of directories and links | An edge or test sees yours. One that sets such a time runs on your machine. |
+| Extended attributes, and files of `/sys` | An edge or test that meets one runs on your machine. Compilations may read files with attributes, and any command may read the number of CPUs and the size of huge pages. |
+| `chown`, System V objects with a key, and POSIX message queues | An edge or test that uses them runs on your machine. |
+| Sockets, FIFOs and core dumps | Are not outputs. |
