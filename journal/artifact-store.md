@@ -324,3 +324,14 @@ A caller gives a node up only if that has been declared dead and no controller c
 | Synced | Never. Lower `--retention` if these fill the disks. |
 | Not synced, and used only by builds that have ended | Oldest first, when such copies take more than a quarter of the space that nothing else needs. All of them when the disk is short. |
 | Fetched by a running build from a node that is still alive | When the disk is short |
+
+**Behaviour under failure.**
+
+| Event | Result |
+|---|---|
+| A source is slow or silent | The fetch continues from another copy, and a sync asks another node. |
+| A node that is alive does not answer | The operation fails after 2 minutes. If that node is isolated or has an impaired disk, its copy counts as lost after 30 s. |
+| No node has a copy | The artifact is reported lost once every node that is not dead has answered. |
+| A node is dead or draining, returns with an empty or old disk, or has other labels | The nodes restore and spread three copies of each synced artifact, for ended builds too. |
+| A copy is corrupt, missing or unreadable | It is no longer used, and a synced one is restored. Nodes also check the copies that nobody reads. |
+| A disk is full | The node reclaims space, and passes on its backups. A sync fails if the nodes in service have no room for its copies. A command waits two minutes for room for its backup, and then fails. |

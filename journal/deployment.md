@@ -41,3 +41,14 @@ C library, which many systems lack. The page therefore says `CGO_ENABLED=0 go in
 ## Details beyond the manual
 
 **Labels for other systems.** A label such as `os=windows` only stands in for another system, for example on a machine with a cross-compiler.
+
+**Log messages.**
+
+| `msg` | Meaning |
+|---|---|
+| `node health changed` | A node is `unreachable` after 2 s of silence, and `dead` after 4 s. |
+| `exiting without a complete handover` | A node that got `SIGTERM` could not give all its work away. |
+| `shard reassigned`, `recovered a shard`, `shard handover planned` | Threads got another node or other backups. |
+| `coordinator started` | This controller took a build; after a failover `term` is above 1. |
+| `refused node session`, `cannot join the pool` | A node has another pool's directory or history, or the name of a running agent. |
+| `connection refused` | A peer had a bad certificate, role or protocol version. |

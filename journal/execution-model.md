@@ -123,3 +123,9 @@ A step that leaves a function stops in the caller, on the line of the call. A la
 statements, so steps pass over it.
 
 A statement is short if it has less than about 16,000 instructions and 1 MiB of data. One operation on a value of several MiB, such as `json.decode`, finishes in the background while its thread is stopped, and the thread's variables can be read once it has.
+
+## Details beyond the manual
+
+**Addressing.** A thread's handle is its id and its shard, so the only routing table is the build's table of shards, which changes when the build grows or a node fails.
+
+**Leases and moves.** A lease is a batch of unused thread ids, each with the shard in which that thread will run. Only a thread that has sent no message can move, and only once; it replays its history on the new node.

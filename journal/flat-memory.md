@@ -117,3 +117,9 @@ build's memory, the largest of them fail. Otherwise the build fails. The error g
 
 Builds that pass data at full speed only slow each other down, because a shard's threads wait while its share of the node's buffers is full. If builds that hold mostly unreceived
 messages make up most of a full heap, the node first lets their buffers drain, and then selects only among them.
+
+## Details beyond the manual
+
+**The size of handles.** The handles of a value have a separate limit of 16 MiB, in which equal outputs of different commands take 69 bytes each.
+
+**What a build holds.** A build holds the variables and temporary values of its threads, with the unused capacity of their collections, about 12 KiB for each live thread, and twice the size of its unreceived messages. Results and histories move to disk.

@@ -40,3 +40,5 @@ Without either, the debugger's notice names both.
 
 **Tracing of local commands.** On amd64 local commands are followed too, except for console edges. A process is released when it gains privileges, as `sudo` does, or uses `ptrace` or reads its `TracerPid`.
 While the client is suspended, they wait at their next fork or exit, and so do their timeouts. `ALLSTOP_TRACE_CRASHES=0` leaves them all alone, so that you can attach your own GDB. An untraced crash has a stack only if the kernel puts its core file in the build directory or a fixed one.
+
+**Failed local commands.** They are kept in `allstop/failures` in the user's cache directory, with a copy of the programs and libraries. `gdb` opens one that left a core file or timed out.

@@ -96,3 +96,9 @@ delay, and a busy one writes one packet for each round trip, however many frames
 (`--packet-budget`), which leaves its machine time for stops. More load therefore makes packets larger, not more frequent.
 
 Nothing reacts to slowness by sending more. A shard that gets no acknowledgement sends an empty probe, and repeats its envelopes only if the receiver reports a gap.
+
+## Details beyond the manual
+
+**Packets.** Each link writes at most one packet for each round trip, so more load makes packets larger, not more frequent.
+
+**Control traffic.** Heartbeats and stops also have their own budget of packets, and no command has a higher priority than the agent.

@@ -71,3 +71,7 @@ The tests of the rewind and its undo went with them. Tests of regeneration now d
 
 In the simulation, each command now has a random output, whose digest its job prints and which it reads later. Two disks must hold it when the command returns.
 The mutant `output-without-backup` fails seeds 1 and 2, in schedules 10 and 4.
+
+## Details beyond the manual
+
+**Why a command waits for a second copy.** The log gets a command's result only after a second node has its outputs, so recovery never takes a thread back past anything that was seen.

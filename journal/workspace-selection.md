@@ -61,3 +61,14 @@ Writing to the current directory would put them into the next upload, and the te
 
 An `.allstopignore` may be a symbolic link to any file. A linked `.gitignore` is not read, since Git does not read it either. Both files may be UTF-8, or UTF-16 with a byte order mark, and their lines may end in LF, CRLF or CR.
 A workspace of under 32 KiB is sent whole. If the keys of a result are not usable as paths, the outputs that a temporary cluster saves are named by their digests.
+
+## Details beyond the manual
+
+**Which files are uploaded.**
+
+| Workspace | Files |
+|---|---|
+| A Git checkout or worktree, or a directory in one | What `git ls-files --cached --others --exclude-standard` lists: every tracked file, and the untracked ones that Git does not ignore. |
+| A submodule or another checkout within the workspace | What Git lists there. |
+| A directory in no checkout, or one that its checkout ignores and tracks nothing in | All files that no `.gitignore` in the workspace excludes. |
+| A checkout of another user that `safe.directory` does not list, or one on a machine without Git | All files that the checkout's `.gitignore` files and `.git/info/exclude` do not exclude, tracked or not. The submission says so. |
