@@ -14,6 +14,8 @@ const (
 	maxEvictionCount = 3
 	// Lag counts while at most one node in lagDivisor has it.
 	lagDivisor = 8
+	// Nodes learn that they were outliers only while less than one in outlierDivisor is impaired. That bounds the capacity that quicker stops cost.
+	outlierDivisor = 16
 )
 
 // ignoreCommonLag returns nodes without their lag if many have it. The pool is then overloaded, and moves would add to that.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -39,8 +40,9 @@ type Monitor struct {
 	reasons map[pb.ImpairmentKind]string
 
 	// lagMutex guards lag, and orders the calls of setImpairment for it.
-	lagMutex sync.Mutex
-	lag      lagMeter
+	lagMutex  sync.Mutex
+	lag       lagMeter
+	stopCount atomic.Uint64
 }
 
 // NewMonitor returns a monitor for the node whose data is in directory.
@@ -111,6 +113,14 @@ func (m *Monitor) MonitorResources(ctx context.Context, reclaimSpace func()) {
 
 // RecordMissedStop records that a coordinator has published a stop without this node's report.
 func (m *Monitor) RecordMissedStop() { m.updateLag(m.lag.addMissedStop) }
+
+// CountStop follows each directive to stop.
+func (m *Monitor) CountStop() { m.stopCount.Add(1) }
+
+// RecordOutlier records that this node's report was among the slowest of a stop.
+func (m *Monitor) RecordOutlier() {
+	m.updateLag(func(now time.Time) { m.lag.outliers.addOutlier(m.stopCount.Load(), now) })
+}
 
 func (m *Monitor) updateLag(update func(now time.Time)) {
 	m.lagMutex.Lock()

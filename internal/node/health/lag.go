@@ -3,6 +3,7 @@ package health
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 	"time"
 )
 
@@ -34,6 +35,7 @@ type lagMeter struct {
 	// missTimes holds the last separate misses, the latest first.
 	missTimes  [minMissCount]time.Time
 	penaltyEnd time.Time
+	outliers   outlierMeter
 }
 
 func (m *lagMeter) addWakeupDelay(delay time.Duration) {
@@ -60,6 +62,42 @@ func (m *lagMeter) getReason(now time.Time) string {
 		return wakeupReason
 	case now.Before(m.penaltyEnd):
 		return missReason
+	case now.Before(m.outliers.penaltyEnd):
+		return outlierReason
 	}
 	return ""
+}
+
+// A node lags once it was an outlier at minOutlierCount separate times within outlierWindow stops, where chance gives about two.
+// A node without threads has no stops, and so no evidence. The penalty therefore doubles whenever the node is soon an outlier again.
+const (
+	minOutlierCount   = 10
+	outlierWindow     = 64
+	outlierSeparation = 100 * time.Millisecond
+	minOutlierPenalty = 2 * time.Minute
+	maxOutlierPenalty = 32 * time.Minute
+	outlierReason     = "the node's reports are repeatedly the slowest of their stops"
+)
+
+type outlierMeter struct {
+	// stopCounts has the node's number of stops at each of the last separate outliers, the latest last.
+	stopCounts           []uint64
+	lastTime, penaltyEnd time.Time
+	penalty              time.Duration
+}
+
+func (m *outlierMeter) addOutlier(stopCount uint64, now time.Time) {
+	if now.Sub(m.lastTime) < outlierSeparation || now.Before(m.penaltyEnd) {
+		return
+	}
+	m.lastTime = now
+	m.stopCounts = append(slices.DeleteFunc(m.stopCounts, func(count uint64) bool { return stopCount-count >= outlierWindow }), stopCount)
+	if len(m.stopCounts) < minOutlierCount {
+		return
+	}
+	if now.Sub(m.penaltyEnd) > maxOutlierPenalty {
+		m.penalty = 0
+	}
+	m.penalty = min(max(2*m.penalty, minOutlierPenalty), maxOutlierPenalty)
+	m.stopCounts, m.penaltyEnd = nil, now.Add(m.penalty)
 }

@@ -47,6 +47,8 @@ type member struct {
 	// awaited is set while the open epoch waits for a report of the node that has all its threads, stopped.
 	// It decides when the stop is published, not whether it is complete.
 	awaited bool
+	// transitTime is the mean that rankTransits keeps.
+	transitTime time.Duration
 }
 
 func (m *member) isAlive() bool { return m.health == pb.NodeHealth_NODE_HEALTH_ALIVE }
@@ -216,7 +218,7 @@ func (c *Coordinator) chooseMode(m *member) pb.Mode {
 
 // directChangedMembers directs the members whose mode must change. The others keep their reports.
 func (c *Coordinator) directChangedMembers(now time.Time) {
-	c.directMembers(c.selectMembers(func(m *member) bool { return c.chooseMode(m) != m.mode }), now)
+	c.directMembers(sortSlowestFirst(c.selectMembers(func(m *member) bool { return c.chooseMode(m) != m.mode })), now)
 }
 
 func (c *Coordinator) selectMembers(isSelected func(*member) bool) []*member {

@@ -51,6 +51,7 @@ type stop struct {
 	stepCancelled bool
 
 	reportDurations []time.Duration
+	transits        []transit
 	timing          *pb.StopTiming
 	revision        *revision // in PhaseStopped
 	// lateNoticeSent is set once the sessions know that a refresh would show more.
@@ -154,7 +155,9 @@ func (c *Coordinator) HandleReport(node ids.Node, report *snapshot.Report, now t
 	}
 	if c.phase == PhaseStopping && m.awaited && report.UnconfirmedCount == 0 && !c.lacksRecoveredShard(m) {
 		m.awaited = false
-		c.stop.recordReport(node, report, now)
+		if c.stop.recordReport(node, report, now); c.stop.deliveryRoundCount == 0 && !m.isClient() {
+			c.stop.transits = append(c.stop.transits, transit{m, now.Sub(c.stop.openTime) - time.Duration(report.TotalNs)})
+		}
 	}
 	c.publishIfReady(now)
 	c.admitSuccessor(m)
