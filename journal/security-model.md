@@ -134,3 +134,5 @@ A node accepts an artifact's handle from a client only if the same build pins it
 which survives the crash of one controller of three. A crash can also leave the record of an action that did not happen.
 
 **Native logpoints on the client.** Native conditions and logpoints apply there only if they are the owner's, and a logpoint's text is encrypted with `~/.cache/allstop/logpoint.key`, so only that machine can show it.
+
+**Revocation.** A debug session ends, with its breakpoints, when its user is revoked or the build is no longer shared with them.
