@@ -220,3 +220,4 @@ These describe designs that have been replaced. Their measurements explain why.
 | [zone-loss-on-machines](zone-loss-on-machines.md) | The loss of a zone on separate machines, and stops there beside the release |
 | [make](make.md) | Make as one build: scripts in `PATH`, and a jobserver with loans |
 | [path-maps](path-maps.md) | Prefix maps for a team's cache |
+| [stops-on-300-machines](stops-on-300-machines.md) | Stops beside the bare barrier and the release, on separate machines |
