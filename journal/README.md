@@ -221,3 +221,5 @@ These describe designs that have been replaced. Their measurements explain why.
 | [make](make.md) | Make as one build: scripts in `PATH`, and a jobserver with loans |
 | [path-maps](path-maps.md) | Prefix maps for a team's cache |
 | [stops-on-300-machines](stops-on-300-machines.md) | Stops beside the bare barrier and the release, on separate machines |
+| [distant-engineer](distant-engineer.md) | The round trips of a debugger and of a build at 150 ms |
+| [listing-cost](listing-cost.md) | What a listing of stacks waits for: native frames, not JSON |
