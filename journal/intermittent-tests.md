@@ -13,6 +13,7 @@ Each full run of `.ci/run` on a quiet host of 32 cores failed one or two tests o
 | `TestEdgeWaitsWhileNoRegisteredNodeHasItsLabels` | It assumed an order of two messages | See the review below. |
 | The benchmarks that pause a Ninja build: `thread 1 has ended or does not exist`, twice | A defect of the product. A pause can follow the end of the last thread, and the adapter then announced `main` but refused its stack (from reading). | The announced thread has a label frame. `TestAnnouncedThreadHasAStackInAStopWithoutThreads` fails without that. |
 | `TestCompilationInTheServerOfSccacheFollowsItsDepfile` hung | `sccache --start-server` 0.4.0-pre.6 starts its server before it listens for the server's report. Delaying its `bind` with `strace` gave the same hang. | The test runs the server in the foreground, and waits for its port. 40 of 40 runs passed. |
+| `TestFailureStopsTheEditorOnceWithItsProcessAlive`: the stop lacked the text of the assertion | A defect of the product. A command's output was unreadable until its supervisor had reported the start, and a process can crash before that (from reading). | It is readable once the pipes exist. `TestOutputIsReadableBeforeTheStartIsReported` fails without that. |
 | Silent controllers and nodes, and partial stops, in tests with `StartPool` on a busy host | See the next section | Each package and each such daemon has its own session. |
 
 ## One scheduler group for all packages
@@ -50,4 +51,5 @@ A model that had written none of these changes read them.
 | `TestMovedThreadStopsWithoutShowingEarlierValues` follows 5 threads, not 30 | Strict enough: the binary of 814fc310 fails it in 6 of 6 cases, within 2.3 s | |
 | The fault checker lets a revision rise during a departure | Follows the documented rule, and another check then requires that only the threads' nodes differ. That check does not compare `waits_for_slot`. | |
 | The simulation checks a replaying thread's cut only after an inspection | Follows the rule: only an inspection shows that state. Such a thread still must have no new event, and its command must not run. | |
+| The simulation waits until a departed node has returned | As strict: the check of stops beside departures is for one at a time, and no check has changed | |
 | `TestStoppedBuildDoesNotResumeWhenItsClientLosesThePool`, unchanged | Since clients wait for two hours, it passed only because the harness killed the client after three minutes | It waits 40 s, and requires the exit code of an interrupt. |

@@ -135,6 +135,8 @@ type Command struct {
 	tree                processTree
 	exit                Exit
 	process             Process
+	// preparedTree is set before tree, because a process can write and crash before its start is reported. It is only for ReadOutput.
+	preparedTree processTree
 	// diskNotice is the result of GetDiskNotice.
 	diskNotice string
 	// freeze is nil outside a freezePeriod. It stays set if the command ends in one.
@@ -289,6 +291,9 @@ func (c *Command) startTree(ctx context.Context, process Process) (processTree, 
 	if err != nil {
 		return nil, err
 	}
+	c.group.runner.mutex.Lock()
+	c.preparedTree = tree
+	c.group.runner.mutex.Unlock()
 	if process.HandlePrepared != nil {
 		process.HandlePrepared()
 	}
@@ -412,7 +417,7 @@ func (c *Command) HasCrashed() bool {
 // exceeds limits.CommandOutputSize, it returns the beginning, a truncation notice and the end.
 func (c *Command) ReadOutput() (stdout, stderr []byte) {
 	c.group.runner.mutex.Lock()
-	tree := c.tree
+	tree := c.preparedTree
 	c.group.runner.mutex.Unlock()
 	if tree == nil {
 		return nil, nil
