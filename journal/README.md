@@ -223,3 +223,4 @@ These describe designs that have been replaced. Their measurements explain why.
 | [stops-on-300-machines](stops-on-300-machines.md) | Stops beside the bare barrier and the release, on separate machines |
 | [distant-engineer](distant-engineer.md) | The round trips of a debugger and of a build at 150 ms |
 | [listing-cost](listing-cost.md) | What a listing of stacks waits for: native frames, not JSON |
+| [large-builds](large-builds.md) | A build of 65,000 commands: the benchmark, and what saturates first |
