@@ -1,0 +1,33 @@
+# Leaving the slowest machines
+
+**Problem** On 60 two-core machines with the Pool's load, the median report arrived after 5.5 ms and the last after 27 to 30. The same two to four machines were last in 30 to 50% of all stops,
+one in 261 of 782. The last node spent 0.6 ms behind its gate at the median, so its delay came before it read the directive. None of them missed enough stops to count as [lagging](slow-nodes.md#leaving-a-slow-node).
+
+**Rule** A node's transit time is the time to its report, less what that spent behind the gate. The slowest node in 32 is an outlier of a complete stop, if it is 10 ms behind the median.
+A node that is an outlier in 10 of 64 stops lags, and its shards are handed over. Directives go to the nodes with the highest mean transit time first.
+
+| Risk | Bound |
+|---|---|
+| All nodes are slow | Only a rank counts, and by chance a node has it in 2 of 64 stops. |
+| Each move makes another node the slowest | Nodes hear of their rank only while less than one in 16 is impaired. |
+| A node without threads has no stops, and would return at once | It lags for 2 minutes, and for twice as long each time, up to 32. A shard leaves at most three lagging nodes. |
+| The build's own threads are slow | Their turns are behind the gate, and do not count. |
+| The end of a broadcast is always late | Those nodes come first in the next ones. |
+| One stall delays the stops of many builds | Notices within 100 ms count once. |
+| Small pools | A build on fewer than 32 nodes ranks none. |
+
+The cost is up to a sixteenth of the pool's capacity while debuggers stop large builds often, and a replay of the moved threads.
+
+My first thresholds, the slowest node in 50 and 8 of 48 stops, found only one of two equally slow nodes among 48, since they shared the one rank.
+
+## Measurements
+
+Two of 48 local nodes were stopped for 30 ms of every 100, under `bench pool --traffic messages --builds 10 --load 0.01 --threads-per-node 60 --compilers-per-node 0 --stop-interval 1s --stacks 5 --duration 25s`.
+The runs alternated, on 8 cores of a host whose load average varied between 75 and 120, so only the first two columns are reliable. All results were right.
+
+| | Nodes that were left | Complete stops in which one of the two was last | p50 ms | Partial stops |
+|---|---|---|---|---|
+| Before | 0, 0, 0 | 55 of 185, 85 of 227, 175 of 298 | 52, 21, 17 | 22, 15, 0 |
+| After | 2, 2, 2 | under 29 of 273, 34 of 298, 34 of 104 | 14, 8, 35 | 8, 0, 59 |
+
+The order of directives was not measured by itself. On one host a broadcast is too short for it to matter.
