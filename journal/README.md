@@ -211,6 +211,8 @@ These describe designs that have been replaced. Their measurements explain why.
 | [native-steps](native-steps.md) | Steps and logpoints in native code, and hits that come together |
 | [native-review](native-review.md) | An independent test of native debugging, against GDB and under faults |
 | [staged-sources](staged-sources.md) | Which source a native breakpoint means |
+| [stop-packets](stop-packets.md) | Fewer packets and goroutines in a stop |
+| [slow-outliers](slow-outliers.md) | Leaving the slowest machines |
 | [turns-in-steps](turns-in-steps.md) | What decides that hits share a stop |
 | [output-backups](output-backups.md) | A command returns once its outputs have a backup |
 | [local-observation](local-observation.md) | Observing local compilations, dating removals, and daemons under the filter |
