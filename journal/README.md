@@ -27,7 +27,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 |---|---|
 | On 600 machines, 3 stops in 1,000 are incomplete, and the goal is 1. An attach at a cold start can take over 1 s. | [late-reports](late-reports.md), [cold-attach](cold-attach.md) |
 | A light user's commands get half of a core beside message-heavy builds, and those of the same user a fifth. Each edge of a chain costs 20 ms more than with `ninja`. | [fair-shares](fair-shares.md#left-open), [pool-scheduling](pool-scheduling.md#short-edges-on-the-client) |
-| An edge costs the daemons more CPU time than its target. No one part is worth a redesign. | [recording-cost](recording-cost.md#an-empty-edge-missed), [user-files](user-files.md#cpu-time-of-an-edge) |
+| An edge costs the daemons more CPU time than its target. No one part is worth a redesign. | [command-cost](command-cost.md#what-is-left), [user-files](user-files.md#cpu-time-of-an-edge) |
 | A build from a warm cache is about as fast as with `ccache`, and the target is twice as fast. That needs lookups without threads, and a faster start of a build. | [shared-cache](shared-cache.md#the-cost-of-a-hit) |
 | A small rebuild runs on the client without asking the cache, even after a switch of branches. | [ninja-pool](ninja-pool.md#where-an-edge-ends-first) |
 | Without a cgroup, a local process that `sudo` has started cannot be frozen, so the stop stays partial. | [in-place-commands](in-place-commands.md#left-open) |
@@ -118,6 +118,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [command-isolation](command-isolation.md) | Namespaces, the memory limit, and freezing without signals |
 | [command-limits](command-limits.md) | Fork loops and full disks: sampling, kernel limits, and a kill only when the disk is short |
 | [transparent-recording](transparent-recording.md) | No `EINTR` from interception; 32-bit programs, long paths, and hosts that have a listener |
+| [command-cost](command-cost.md) | The CPU time of a command: verifying inputs by their page table, smaller gains, and what is left |
 | [recording-cost](recording-cost.md) | A memo of lookups inside GCC, and where the CPU time of an edge goes |
 
 ## Debuggers
