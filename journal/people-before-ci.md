@@ -47,7 +47,16 @@ A counter in Raft would need a write for each artifact, and sizes in heartbeats 
 
 `allstop top` took 105 to 758 ms, with a median of 160, in 20 calls on 300 nodes of one 32-core host, with 40 builds, 600 running commands and 11,400 waiting ones.
 
-Target 30 has not been measured on a quiet machine.
+Target 30 and the cost in throughput have not been measured on a quiet machine, and **neither is shown to be met**. These runs alternated on eight cores of a host with a load of 70 to 115:
+`bench team --nodes 4 --slots 2 --builds 3 --duration 20s --warmup 3s --ci-builds 16`. Each has only three builds of people, and CI's 16 builds do not fill the queue.
+
+| | Time / idle time, median | The same, maximum | Seconds of work a second |
+|---|---|---|---|
+| 814fc310 | 2.10, 1.86, 2.17 | 2.13, 1.98, 3.14 | 3.16, 3.20, 2.84 |
+| With low priority | 1.34, 1.13, 1.24 | 1.35, 1.39, 1.60 | 2.52, 2.86, 2.28 |
+
+The throughput is 11 to 20% lower in each pair, against a limit of 5%. The cause is unknown: the two binaries differ in much else, idle times varied by half between runs, and on a shared host
+the extra slots of 814fc310 take CPU time from other processes. `bench team --nodes 7 --slots 4` on an idle 32-core host, with `--ci-priority normal` and `low`, would settle it.
 
 Two earlier versions of `bench team` gave no figure. Jobs with the whole tail of real compile times made the idle runs alone take minutes.
 The first also measured the makespan of 300 small builds, which showed another problem: see below.
