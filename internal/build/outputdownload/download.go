@@ -27,6 +27,8 @@ type stagedChange struct {
 	stagingPath string
 	// presentMode, unless nil, is that of the file on the disk, whose mode the run has not changed.
 	presentMode *fs.FileMode
+	// installed is the status of the entry that installEntry has moved to Path. It is nil unless OriginalPath is set.
+	installed fs.FileInfo
 }
 
 // StagedChanges are the changes of one run, ready for installation.

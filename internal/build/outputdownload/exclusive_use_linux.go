@@ -36,3 +36,17 @@ func checkExclusiveUse(filePath string, info fs.FileInfo) error {
 	_, err = unix.FcntlInt(descriptor, unix.F_SETLEASE, unix.F_UNLCK)
 	return err
 }
+
+// isOpenForWriting is also true if the kernel does not tell. It grants a read lease only on a file without writers.
+func isOpenForWriting(filePath string) bool {
+	file, err := filestamp.OpenFile(filePath)
+	if err != nil {
+		return true
+	}
+	defer file.Close()
+	descriptor := file.Fd()
+	if _, err = unix.FcntlInt(descriptor, unix.F_SETLEASE, unix.F_RDLCK); err == nil {
+		_, err = unix.FcntlInt(descriptor, unix.F_SETLEASE, unix.F_UNLCK)
+	}
+	return err != nil
+}

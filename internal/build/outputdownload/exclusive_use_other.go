@@ -8,3 +8,5 @@ import (
 )
 
 func checkExclusiveUse(string, fs.FileInfo) error { return errors.ErrUnsupported }
+
+func isOpenForWriting(string) bool { return true }

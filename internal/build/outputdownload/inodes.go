@@ -3,7 +3,6 @@ package outputdownload
 import (
 	"cmp"
 	"fmt"
-	"io/fs"
 	"os"
 	"path"
 	"sync"
@@ -90,22 +89,18 @@ func (p *installationPlan) restoreInodes(x *transaction, staged StagedChanges) e
 	for index := range staged {
 		change := &staged[index]
 		backupPath := x.displacedInodes[change.OriginalPath]
-		// A change that another process has superseded still has its staging path.
-		if backupPath == "" || change.stagingPath != "" {
+		// A change that another process has superseded is not installed.
+		if backupPath == "" || change.installed == nil {
 			continue
 		}
-		installed, err := os.Lstat(change.Path)
-		if err == nil {
-			err = p.restoreInode(change, installed, backupPath)
-		}
-		if err != nil {
+		if err := p.restoreInode(change, backupPath); err != nil && !change.isChangedByOthers() {
 			return fmt.Errorf("%w: %w", ErrPartlyInstalled, err)
 		}
 	}
 	return nil
 }
 
-func (p *installationPlan) restoreInode(change *stagedChange, installed fs.FileInfo, backupPath string) error {
+func (p *installationPlan) restoreInode(change *stagedChange, backupPath string) error {
 	if original := p.used.GetFact(change.OriginalPath); original.GetKind() != change.Kind || original.Text != change.Text {
 		return nil
 	} else if change.Kind == pb.FileKind_FILE_KIND_REGULAR && string(original.Proof) != string(change.Proof) {
@@ -113,10 +108,16 @@ func (p *installationPlan) restoreInode(change *stagedChange, installed fs.FileI
 			return err
 		}
 	}
-	if checkUnmodified(change.Path, change.Path, installed) != nil {
-		// Another process has replaced the output meanwhile.
+	// The content matters more than the inode number.
+	if change.Kind == pb.FileKind_FILE_KIND_REGULAR && isOpenForWriting(change.Path) || change.isChangedByOthers() {
 		return nil
 	}
-	change.stagingPath = backupPath
-	return change.installEntry()
+	restored := *change
+	restored.stagingPath = backupPath
+	return restored.installEntry()
+}
+
+// isChangedByOthers reports whether another process has written, replaced or removed the output since its installation.
+func (c *stagedChange) isChangedByOthers() bool {
+	return checkUnmodified(c.Path, c.Path, c.installed) != nil
 }

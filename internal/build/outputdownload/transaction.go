@@ -174,8 +174,14 @@ func (c *stagedChange) installEntry() error {
 			return err
 		}
 	}
-	err := moveEntry(c.stagingPath, c.Path)
-	if err == nil {
+	var err error
+	if c.OriginalPath != "" {
+		// After the move, the status could include a change by another process.
+		if c.installed, err = os.Lstat(c.stagingPath); err != nil {
+			return err
+		}
+	}
+	if err = moveEntry(c.stagingPath, c.Path); err == nil {
 		c.stagingPath = ""
 	}
 	return err
