@@ -104,6 +104,23 @@ func TestRuleInASourceDirectoryKeepsTheBuildLocal(t *testing.T) {
 	}
 }
 
+func TestRuleInADirectoryThatOnlyAnotherMakefileNamesKeepsTheBuildLocal(t *testing.T) {
+	t.Parallel()
+	const assignment, recipes = "KEY = ../keys/secret.key\n", "generated.o: generated.c\ngenerated.c: $(KEY)\n>cp $< $@\n"
+	for name, makefile := range map[string]string{"included": "include other.mk\n", "recursive": "all:\n>$(MAKE) -f other.mk\n"} {
+		t.Run(name, func(t *testing.T) {
+			p := newProject(t, harness.BorrowCluster(t), map[string]string{
+				"project/Makefile": makefile, "project/other.mk": assignment + recipes, "keys/.allstopignore": "*.key\n", "keys/secret.key": "int secret;\n",
+			})
+			result := p.runMake("-C", "project")
+			result.RequireSuccess(t)
+			require.FileExists(t, p.getPath("project/generated.o"))
+			location := listLocations(result.Stderr)["generated.o"]
+			knownbug.ExpectFailure(t, "make-2", false, location == "node" || location == "cache")
+		})
+	}
+}
+
 func TestRuleOfAnUnrelatedProjectHasNoEffect(t *testing.T) {
 	t.Parallel()
 	p := newProject(t, harness.BorrowCluster(t), map[string]string{
