@@ -30,6 +30,9 @@ Standing still is the least deviation: every other nondecreasing sequence is fur
 **groups-1.** Three promises together exclude a stop that completes by itself after a sleep. A silent client may be dead, and its commands killed, so its threads must become `unreachable`: a sleep and a crash look alike until the wake.
 A revision never changes. And a new one needs a failure, a handover or a `refresh`, which programs rely on when they inspect twice. The console says when a refresh will help.
 
+**Review by an independent model.** core-15 holds. The two runs look alike to the node, and need different readings. The only safe side is a controller's answer to each reading, which breaks the promise that builds outlast an outage.
+groups-1 does not hold. A sleep and a crash look alike only until the wake, and need different answers only after it, when the console already tells them apart. What prevents the fix is the rule for revisions, which is a choice. Its row is open again.
+
 ## Measurements on a quiet host
 
 Earlier runs missed 6 s in [3 of 21 recoveries](recovery-time.md#measurements), and had [2 to 13% of partial stops](handover.md#measurements) beside departures, at load averages of 150 to 590. The guess was a defect of the handover, or a wait after the verdict.
@@ -71,5 +74,5 @@ One more run of the second row, on eight shared cores at a load average of 130 t
 | Failover during the wait | Fixed | `TestNewCoordinatorContinuesTheWaitForALostLog` |
 | Variables during a replay | Fixed | `TestQueryWaitsWhileAReplayAdvances` |
 | `refresh` after the loss of all nodes | Fixed | `TestStopCanBeOpenedAfterAllNodesAreLost` |
-| core-15 | Impossible | `TestTimeNeverDecreasesForAThreadThatRanThroughAStop` |
-| groups-1 | Impossible under the rule for revisions | `TestRefreshCompletesAStopOnceItsClientHasWoken` |
+| core-15 | Impossible, checked by an independent model | `TestTimeNeverDecreasesForAThreadThatRanThroughAStop` |
+| groups-1 | Open, as long as the rule for revisions stands | `TestRefreshCompletesAStopOnceItsClientHasWoken` |

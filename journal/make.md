@@ -49,7 +49,7 @@ Each was shown beside plain `make`, and has a test in `test/makepool/environment
 
 | Trigger | Result | Fix |
 |---|---|---|
-| An `.allstopignore` in the source directory of an out-of-tree build | A source generated from an excluded file reached a node. | The top makefile stands in for Ninja's manifest: its source directories are roots, and its words name paths. A directory that is only computed, or named in an included file, stays unknown until a compilation names it. Observing Make would find that too, but disables `sudo` and slows every recipe. |
+| An `.allstopignore` in the source directory of an out-of-tree build | A source generated from an excluded file reached a node. | The top makefile stands in for Ninja's manifest: its source directories are roots, and its words name paths. A directory that is only computed, or named in an included file, stays unknown until a compilation names it. Observing Make would find that too, but disables `sudo` and slows every recipe. That remainder is open, as [make-2](bugs/make-2.md). |
 | `CC := $(shell which gcc)`, and then another `gcc` earlier in `PATH` | The other compiler ran. | A script runs its own compiler, unless `PATH` leads to the script. |
 | `ccache gcc` with ccache's links in `PATH`, and an upgrade of GCC | An object of the old compiler | A script names the size and time of every program of its name. |
 | `#include "/dev/stdin"` | An object without that text | A node refuses the paths of descriptors and of the terminal. |

@@ -64,7 +64,7 @@ The first also measured the makespan of 300 small builds, which showed another p
 ## Left open
 
 - With 100 builds of two jobs on three nodes, 71 commands waited on one node while the others were nearly idle. The likely cause is that all coordinators see the same free slot in a heartbeat and move a thread to it, and a thread moves only once.
-- A test that exits with 0 and fails by a pattern in its output is not known to the node as failed, so it gets no free run.
+- A test that exits with 0 and fails by a pattern in its output is not known to the node as failed, so it gets no free run: [priorities-1](bugs/priorities-1.md).
 - Traces, critical paths and the list of running commands count a yield as the command's time.
 - Starlark threads and the transfers of a low build do not yield.
 - A running build can store more than its owner's quota, and a user cannot free space before the retention ends.
@@ -78,3 +78,11 @@ The first also measured the makespan of 300 small builds, which showed another p
 | A yielded process does not run at a resume | `TestYieldedCommandStaysFrozenThroughStops` |
 | Timeouts | `TestTimeoutLeavesOutYields` |
 | Stops, failovers, reruns, quotas, `top` and the dashboard | `test/operations/priorities_test.go` |
+
+An independent model ran each of these once, on local pools of three or four nodes, and found only priorities-1:
+
+- Yielded commands with a timeout, four stops and a failover; with a native breakpoint, a shell, steps and a failover; with a drain and a stop; with `SIGTERM`; and with `kill`.
+- The debugger, shell, `logs --follow` and `wait` of a member who holds a stop, at the revocation of the user, the removal of the share, and the revocation of the group after a failover. All ended.
+- Six simultaneous submissions under a quota of one queued build, of which one was accepted.
+
+It did not try a shortage of memory, upgrades or the quota of stored bytes.

@@ -72,3 +72,8 @@ With the negated script such a node fails the test, which then runs on the clien
 Moving every test with dependents was rejected, since a later invocation can compare numbers too. So was moving every test that examines an output: the C library calls `fstat` on each stream.
 A write in place was rejected because a kill would leave half a file. The price of the chosen order is a second copy of each such output.
 All 23 tests of json-c and all 213 of Jansson stay on nodes, in a first and a second run. Under `--label`, which `ctest` has no counterpart of, the files that a failed test leaves in `TMPDIR` still get other numbers.
+
+**An independent review found a loss.** A test renamed a log and changed a file of 30 MB, and another process appended to the log under its new name. The line was lost in three runs of three, and kept under `ctest`.
+The output's status was read only when its inode was to be restored, so the append counted as unmodified, and the original inode came back with the old content. The status is now that from before the installation, and a file that is open for writing is left alone.
+Such an output keeps its content and loses its number. The line was then kept in three runs of three. As for declared outputs, an `open` between the last check and the rename is not noticed.
+The tests are `TestRestoredInodeUndoesNoChangeOfAnotherProcess` and `TestOutputThatIsOpenForWritingKeepsItsInstalledInode`.

@@ -23,3 +23,4 @@ It cannot tell this from a partial stop that was published but not yet saved, in
 **Still open.** Two clocks do not change it: the thread has already seen the reading that leads.
 
 **Closed.** Impossible: [a missed stop looks like an outage of the controllers](../group-remainders.md#two-cases-that-cannot-be-decided).
+The argument was checked by an independent model.

@@ -1,6 +1,6 @@
 # groups-1: a stop stays partial after its client has slept
 
-Ids: groups-1. Tier 3. Status: impossible under the rule for revisions
+Ids: groups-1. Tier 3. Status: open
 
 **Found by** the model that made stops outlast a sleep. An independent model reproduced it.
 
@@ -13,3 +13,5 @@ Ids: groups-1. Tier 3. Status: impossible under the rule for revisions
 **Test.** `TestRefreshCompletesAStopOnceItsClientHasWoken` (test/outages).
 
 **Closed.** [Three promises exclude it](../group-remainders.md#two-cases-that-cannot-be-decided).
+
+**Reopened.** An independent model found no two runs that look alike after the wake. The test is expected to fail again.
