@@ -177,7 +177,7 @@ func reapThreads(threads []kernel.ThreadStatus) {
 
 // serveEvents runs operations and handles the stops and exits of traced threads, until close.
 func (t *Tracer) serveEvents() error {
-	for {
+	for waiter := new(eventWaiter); ; {
 		t.mutex.Lock()
 		operations, isClosed := t.operations, t.isClosed
 		t.operations = nil
@@ -192,10 +192,8 @@ func (t *Tracer) serveEvents() error {
 		if t.endStops(); len(operations) > 0 {
 			continue
 		}
-		// These flags select the tracees of this thread, and exclude the agent's own children.
-		var status unix.WaitStatus
-		if tid, err := unix.Wait4(-1, &status, unix.WCLONE|unix.WNOTHREAD, nil); err == nil {
-			t.recordEvent(Stop{tid, status})
+		if stop, err := waiter.waitForEvent(); err == nil {
+			t.recordEvent(stop)
 		} else if errors.Is(err, unix.ECHILD) {
 			<-t.hasOperations
 		}
