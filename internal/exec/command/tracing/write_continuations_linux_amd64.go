@@ -71,10 +71,14 @@ func describeWrite(tid int, r *unix.PtraceRegs) (call systemCall, flags uint64, 
 	return call, flags, call.arguments[2] > 0 && call.arguments[2] <= maxVectorLength
 }
 
+// isRestarting reports whether the kernel has already moved the thread back to the instruction of an interrupted call. The thread can
+// stop again before it executes that, and Rax is then the number of the call and no count. The instruction has left its end in Rcx.
+func isRestarting(r *unix.PtraceRegs) bool { return r.Rax == r.Orig_rax && r.Rcx != r.Rip }
+
 // planRest returns the registers for the call that writes the next bytes of the one that has ended with r. It returns
 // false unless that has written a part of its bytes to a file at which it can have waited.
 func planRest(tid int, r unix.PtraceRegs) (next unix.PtraceRegs, isShort bool) {
-	if r.Cs != nativeCodeSegment || int64(r.Rax) <= 0 {
+	if r.Cs != nativeCodeSegment || int64(r.Rax) <= 0 || isRestarting(&r) {
 		return r, false
 	}
 	call, flags, isWrite := describeWrite(tid, &r)
