@@ -54,8 +54,10 @@ Target 30 and the cost in throughput have not been measured on a quiet machine, 
 |---|---|---|---|
 | 814fc310 | 2.10, 1.86, 2.17 | 2.13, 1.98, 3.14 | 3.16, 3.20, 2.84 |
 | With low priority | 1.34, 1.13, 1.24 | 1.35, 1.39, 1.60 | 2.52, 2.86, 2.28 |
+| Later, at a load of up to 130: one binary, CI normal | 2.22, 2.44 | 3.16, 2.45 | 2.18, 1.91 |
+| The same binary, CI low | 1.20, 1.67 | 1.51, 2.13 | 2.06, 1.94 |
 
-The throughput is 11 to 20% lower in each pair, against a limit of 5%. The cause is unknown: the two binaries differ in much else, idle times varied by half between runs, and on a shared host
+The throughput is 11 to 20% lower than that of 814fc310 in each pair, against a limit of 5%. The cause is unknown: the two binaries differ in much else, idle times varied by half between runs, and on a shared host
 the extra slots of 814fc310 take CPU time from other processes. `bench team --nodes 7 --slots 4` on an idle 32-core host, with `--ci-priority normal` and `low`, would settle it.
 
 Two earlier versions of `bench team` gave no figure. Jobs with the whole tail of real compile times made the idle runs alone take minutes.
