@@ -183,3 +183,30 @@ func TestResultThatOnlyResemblesAFullDiskIsNoShortage(t *testing.T) {
 	expected, actual := runWatchedAndDirectly(t, compileProgram(t, falseShortageProgram), hostPath)
 	require.Equal(t, expected, actual)
 }
+
+// restartProgram sends ignored signals at varying intervals to a child that waits in a write to a full pipe, and prints how that has ended.
+const restartProgram = `#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/wait.h>
+#include <unistd.h>
+char buffer[4096];
+int main(int count, char **arguments) {
+    int ends[2], status = 0;
+    if (pipe(ends)) return 1;
+    int child = fork();
+    while (!child)
+        if (write(ends[1], buffer, sizeof buffer) != sizeof buffer) _exit(1);
+    for (int index = atoi(arguments[1]); index > 0 && !kill(child, SIGWINCH); index--)
+        for (volatile int delay = rand() % 60000; delay > 0; delay--) {}
+    kill(child, SIGKILL), wait(&status);
+    printf("%d\n", status);
+}
+`
+
+// Some of the signals stop the writer after the kernel has set up the restart of its call.
+func TestSignalDuringTheRestartOfAWriteChangesNothing(t *testing.T) {
+	t.Parallel()
+	expected, actual := runWatchedAndDirectly(t, compileProgram(t, restartProgram), "20000")
+	require.Equal(t, expected, actual)
+}
