@@ -20,3 +20,11 @@ An independent model reviewed the earlier code, and found these defects by readi
 `recv` with `MSG_WAITALL` is not continued: on a datagram socket that would join two messages, and the tracer does not know the type.
 
 The tests are `TestIgnoredSignalShortensNoWriteUnderBreakpoints`, `TestStopShortensNoWrite` and `TestWriteOfAWatchedCommandEndsAsWithoutATracer`.
+
+## A restart looks like one written byte
+
+The review missed a defect, which the interruption before each thaw then exposed: on 300 saturated machines, a stop crashed one `yes` of about 8,000 at a full pipe.
+To restart a call, the kernel moves the thread back to its instruction and puts the number of the call in the result register. The thread can stop again before it runs, and the number of `write` is 1.
+The tracer took that for a count, and jumped two more bytes back. It now recognizes that state by `rcx`, which holds the end of the instruction.
+
+1,000 stops of 30 blocked writers did not reproduce it, but those had a breakpoint, under which the jump goes elsewhere. Without one, ignored signals crashed the writer in 10 of 10 runs before the fix and in none after: `TestSignalDuringTheRestartOfAWriteChangesNothing`.

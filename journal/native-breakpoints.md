@@ -62,6 +62,22 @@ A breakpoint adds 5.4 to 6.0 ms to a small C++ command on one core. Slots for th
 
 [forced-sigtrap](forced-sigtrap.md) and [native-steps](native-steps.md) continue this entry, and close native-1, native-3 and native-4. [staged-sources](staged-sources.md) closes native-5.
 
+## On an idle machine
+
+The figures above mostly showed the load of their host. These are three alternating runs on 32 idle virtual cores. The first two changes were measured in the same runs, but neither acts in the other's benchmark.
+
+| Change | Figure | Without | With |
+|---|---|---|---|
+| The tracer polls while traps follow within 200 µs | A false condition | 133, 130, 146 µs | 107, 91, 91 µs |
+| Sites are cached by the build id, since each sandbox has another device | Time added to a test of one process | 3.8, 3.8, 4.8 ms | 3.3, 3.5, 2.9 ms |
+| Threads that a freeze awaits get the agent's priority, rarer polls, and 100 ms in place of 50 | Split storms of 200 hits on 150 nodes, of 30 | 1, 0, 2 | 0, 0, 1 |
+
+A false condition takes 35 µs on one core. The rest is the wakeup of two idle processors, of which polling saves one. On a busy host polling costs 4 to 11 µs, for the polls that fail.
+The storm's change matters under load: with 50 nodes on 8 cores at a load average of 110 to 220, 13 and 17 of 20 storms split before, 10 with the priority and the rarer polls, and 2 with the longer wait too, in single runs. The commands had got no CPU time at all.
+That last run also had two partial stops, against one and none before. The one split on the idle machine lacked one hit, without a timeout; its cause is unknown.
+
+1,000 runs of a test of 1 s on 100 slots took 1.13, 1.14 and 1.23 times their bound there, with 22 to 25 ms of the daemons' CPU time for each. On 8 busy cores they took 1.22 to 1.46 times, and 1.47 to 1.52 while a node still copied each library for each test.
+
 ## Open
 
 - A program cannot gain privileges while a tracer without them follows it.
