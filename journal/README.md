@@ -227,3 +227,4 @@ These describe designs that have been replaced. Their measurements explain why.
 | [distant-engineer](distant-engineer.md) | The round trips of a debugger and of a build at 150 ms |
 | [listing-cost](listing-cost.md) | What a listing of stacks waits for: native frames, not JSON |
 | [large-builds](large-builds.md) | A build of 65,000 commands: the benchmark, and what saturates first |
+| [earlier-figures](earlier-figures.md) | Measurements that the manual no longer has |
