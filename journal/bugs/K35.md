@@ -19,3 +19,5 @@ Seed 9013 of `TestRandomEditsLeaveNoStaleOutput` failed every time, because it "
 `TestStopWritesTheAppliedCommands` timed out once on a loaded host. A follower whose disk stalls before its first acknowledgement to a leader gets no further entries, and rightly stops being ready.
 With random write delays of up to 300 ms, its setup reached that state in 7 of 120 runs; a fixed delay on one member did not. `startTestGroup` now waits until every disk has the log, and 0 of 120 did.
 An election during the test's five commands has the same effect, and still fails it.
+
+[intermittent-tests.md](../intermittent-tests.md) has four more causes, two of them in the product, and how CI now keeps stalls away from the tests that measure time. The bug stays open: those tests still need a quiet host.
