@@ -31,7 +31,7 @@ Static test programs no longer use nodes while any variable is withheld.
 A run does not show it either: an absent variable is absent for every kind of lookup, and with a placeholder in its place, each `getenv` reads all names, and each shell copies all values. A rule without errors must therefore send every variable, with the secrets, or run every test on the client.
 `TestVariableWhoseNameAProgramDecodesChangesNoOutcome` shows it, as an expected failure.
 
-**Two real suites.** From d0559017 to bc83f78b, Pixman went from 8.3–11.3 s to 9.2–11.5 s, and libarchive from 27–33 s to 17–23 s, with all tests passing ([method](../../docs/performance.md#cost-of-the-fixes-after-d0559017)).
+**Two real suites.** From d0559017 to bc83f78b, Pixman went from 8.3–11.3 s to 9.2–11.5 s, and libarchive from 27–33 s to 17–23 s, with all tests passing ([method](../earlier-figures.md#cost-of-the-fixes-after-d0559017)).
 libarchive is faster only because 668 of its 730 tests now run on the client for a variable that its test program or libcrypto may read.
 
 **End** Fixed, and impossible for masked variables: see [tests on nodes](../tests-on-nodes.md).

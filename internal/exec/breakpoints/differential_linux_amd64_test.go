@@ -16,6 +16,7 @@ import (
 
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/command"
+	"allstop/test/harness/knownbug"
 )
 
 // gdbScript prints each stop as describeStop does.
@@ -41,9 +42,7 @@ var stepKindsByAction = map[string]pb.StepKind{"next": stepOver, "step": stepIn,
 
 // forEachProgram calls compare with generated programs for each of compilers.
 func forEachProgram(t *testing.T, compilers []string, compare func(t *testing.T, program string, g *programGenerator)) {
-	if exec.Command("gdb", "-nx", "-batch", "-ex", "python pass").Run() != nil {
-		t.Skip("there is no GDB with Python")
-	}
+	skipWithoutPythonInGDB(t)
 	seedCount := uint64(1)
 	if os.Getenv("ALLSTOP_LONG_TESTS") != "" {
 		seedCount = 12
@@ -57,6 +56,12 @@ func forEachProgram(t *testing.T, compilers []string, compare func(t *testing.T,
 				compare(t, compileProgram(t, compiler+" -no-pie "+path), g)
 			})
 		}
+	}
+}
+
+func skipWithoutPythonInGDB(t *testing.T) {
+	if exec.Command("gdb", "-nx", "-batch", "-ex", "python pass").Run() != nil {
+		t.Skip("there is no GDB with Python")
 	}
 }
 
@@ -78,7 +83,34 @@ func TestStopsAndStepsEqualThoseOfGDB(t *testing.T) {
 	forEachProgram(t, []string{"g++ -g", "clang++ -gdwarf-4", "g++ -g -Og"}, compareSteps)
 }
 
+func TestStepsInOptimizedCodeEqualThoseOfGDB(t *testing.T) {
+	t.Parallel()
+	if os.Getenv("ALLSTOP_LONG_TESTS") == "" {
+		t.Skip("it needs ALLSTOP_LONG_TESTS")
+	}
+	skipWithoutPythonInGDB(t)
+	isEqual := true
+	for _, seed := range []uint64{0, 8, 9} {
+		g, path := generateProgram(seed), filepath.Join(t.TempDir(), "generated.cc")
+		require.NoError(t, os.WriteFile(path, []byte(strings.Join(g.lines, "\n")+"\n"), 0o644))
+		expected, stops, _ := recordSteps(t, compileProgram(t, "g++ -g -O2 -no-pie "+path), g)
+		isEqual = isEqual && slices.Equal(expected, stops)
+	}
+	knownbug.ExpectFailure(t, "native-6", true, isEqual)
+}
+
 func compareSteps(t *testing.T, program string, g *programGenerator) {
+	expected, stops, locations := recordSteps(t, program, g)
+	for index := range min(len(stops), len(expected)) {
+		first := max(index-3, 0)
+		require.Equal(t, expected[first:index+1], stops[first:index+1], "stop %d with %q in\n%s", index, locations, numberLines(g.lines))
+	}
+	require.Len(t, stops, len(expected))
+	require.Greater(t, len(stops), 50)
+}
+
+// recordSteps returns the stops of GDB and of Allstop for the same random actions, and the locations of their breakpoints.
+func recordSteps(t *testing.T, program string, g *programGenerator) (expected, stops, locations []string) {
 	breakpoints, locations := []*pb.Breakpoint{{Function: "function3"}}, []string{"function3"}
 	for _, index := range g.random.Perm(len(g.statementLines))[:2] {
 		added := &pb.Breakpoint{File: "generated.cc", Line: uint32(g.statementLines[index]), Condition: fmt.Sprintf("(local ^ argument + checksum) %% %d == 0", 1+g.random.IntN(3))}
@@ -109,19 +141,14 @@ func compareSteps(t *testing.T, program string, g *programGenerator) {
 	}
 
 	formatList := func(texts []string) string { return `["` + strings.Join(texts, `", "`) + `"]` }
-	expected := runGDB(t, program, fmt.Sprintf(gdbScript, formatList(locations), formatList(actions)))
+	expected = runGDB(t, program, fmt.Sprintf(gdbScript, formatList(locations), formatList(actions)))
 	// Of several statements at one address, a hit names that of its breakpoint, and GDB the last.
 	for index := 0; strings.Contains(t.Name(), "-Og") && index < min(len(stops), len(expected)); index++ {
 		if linePattern := regexp.MustCompile(`line \d+`); isHit[index] {
 			stops[index], expected[index] = linePattern.ReplaceAllString(stops[index], ""), linePattern.ReplaceAllString(expected[index], "")
 		}
 	}
-	for index := range min(len(stops), len(expected)) {
-		first := max(index-3, 0)
-		require.Equal(t, expected[first:index+1], stops[first:index+1], "stop %d with %q in\n%s", index, locations, numberLines(g.lines))
-	}
-	require.Len(t, stops, len(expected))
-	require.Greater(t, len(stops), 50)
+	return expected, stops, locations
 }
 
 // replaceIncomparableAction avoids the steps that GDB lacks. It does not leave main, has no line to step from in a
