@@ -40,7 +40,7 @@ Ten files had property tests without a seed. `.ci/run` now sets one, and each pa
 ## The search
 
 About 170 runs of single packages, or of their newest tests, ran beside other work at load averages of 17 to 149. Over 100 of them used a binary whose processes stop the world for up to 62 ms about five times a second,
-which reorders events and stays below the 230 ms of a stop. Three runs failed intermittently: the benchmarks, `sccache` and the stop at an assertion, as above. Five runs of `test/faults`, two of the race detector and three of the editors passed.
+which reorders events and stays below the 230 ms of a stop. Three runs failed intermittently: the benchmarks, `sccache` and the stop at an assertion, as above. Six runs of `test/faults`, two of the race detector and three of the editors passed.
 That is about four runs of each package, so a test that fails one run in twenty is more likely missed than found. The second pass took 191 s in all, one package at a time, and its longest package 69 s.
 
 The simulation is deterministic, but every change of the product gives its seeds other schedules. Only a run on the very commit shows that it passes.
