@@ -10,6 +10,9 @@ It then sleeps or computes for a log-normal time. The last output is a sum over 
 **On one host it is the process ids.** With 6,500 slots on 52 nodes and 32 cores, the Ninja build failed after 13 s, because a `fork` got `EAGAIN`, and the build program had not ended after 115 s.
 The image has a `pid_max` of 32,768, and a command with its supervisor took about 20 ids, so that is the likely cause of both. The target has 27 commands on a machine, so this says nothing about it. **6,500 at once have not run.**
 
+With 800 slots and `--command-ms 600`, whose bound is 62 s, neither form ended within its timeout of 165 and 150 s on 32 cores, and the runs were cut off before they printed anything. They used 4,700 and 3,400 s of CPU time in 195 s.
+The cause is unknown: the host may have been saturated, since smaller runs cost the nodes 23 to 62 ms for a command. **No build of 65,000 commands has ended.** The largest with a checked sum had 6,001 as a Ninja graph and 2,001 as a build program, at 2.3 and 1.9 times their bounds on a busy host.
+
 **The client's memory** was the edges that are ready and wait for a slot, which in such a graph are nearly all. The figures are from one run each with 500 slots, on a busy host, 25 to 45 s into the build.
 
 | Version | Live heap without the ballast | Resident |
