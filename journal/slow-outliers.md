@@ -30,4 +30,12 @@ The runs alternated, on 8 cores of a host whose load average varied between 75 a
 | Before | 0, 0, 0 | 55 of 185, 85 of 227, 175 of 298 | 52, 21, 17 | 22, 15, 0 |
 | After | 2, 2, 2 | under 29 of 273, 34 of 298, 34 of 104 | 14, 8, 35 | 8, 0, 59 |
 
+On a 32-core machine that ran nothing else, three of 64 nodes were stopped in the same way, under 20 builds with `--load 0.1 --threads-per-node 134 --duration 22s` and the default sessions.
+One commit alternated with and without the ranking. The figures include the stops before and during the moves. No stop was partial, and all results were right.
+
+| | Nodes that were left | p50 ms | p99 ms, of about 280 stops |
+|---|---|---|---|
+| Without | 0, 0, 0 | 24.8, 15.0, 20.2 | 72, 40, 57 |
+| With | 3, 3, 3 | 9.7, 14.0, 7.0 | 39, 44, 34 |
+
 The order of directives was not measured by itself. On one host a broadcast is too short for it to matter.

@@ -35,6 +35,14 @@ Lazy commits were rejected before, because a node that died within those 50 ms r
 That also closes the short window which an immediate commit had left. The commit stays immediate if the thread's start or previous hit is not committed, since the hash covers neither.
 Without the comparison, `TestHitsOfALargeBuildAreNotRepeatedAfterARecovery` counted 66 hits for 64 in three of three runs.
 
+## Result
+
+Commit 9e161b71 alternated with 814fc310 on another such machine. Hit to `stopped` took 22.9, 20.3 and 21.2 ms against 25.1, 22.0 and 21.3, and `continue` to `stopped` 25.5, 28.1 and 24.4 against 26.8, 25.9 and 25.6.
+The barrier took 6.2 to 6.9 ms. So the regression of one build is gone, and a stop still takes three times the barrier.
+
+**On a saturated host it is not shown to be gone.** With the ten builds of [stop-roofline](stop-roofline.md#the-stop) for 10 s, 28 of 81, 17 of 81 and 30 of 76 stops were partial, against 18 of 73, 15 of 76 and 23 of 67 for 814fc310.
+The machine waited 44 to 303 CPU seconds for its host in each of those runs. Every message still costs a second backup.
+
 ## Not built
 
 - **Reports with only the changes.** Both ends would keep the last report of each build and node, with a repair for a lost base. On separate machines the last report is 20 ms behind the median, and its size is not the cause.
