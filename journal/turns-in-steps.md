@@ -25,8 +25,8 @@ A stop that reaches a timeout or the budget of work says so in `coalescingLimit`
 
 | Test | Before | Now |
 |---|---|---|
-| `TestStorms`, `TestCongestedStorms`, `TestStormsWhileBackupsFail`, `TestStormsWhileRoutersFail` | Two splits were allowed, for any cause | None without a cause, and a timeout must really have passed. At least one storm is whole. |
-| `TestStormOpensOneEpoch`, `TestStormWithoutAMarkerIsOneEpoch`, `TestStormThatATreeWakesIsOneEpoch`, `TestPassesOfAStormHitInOneEpoch` | One stall could fail them | The same rule |
+| `TestStorms`, `TestCongestedStorms`, `TestStormsWhileBackupsFail`, `TestStormsWhileRoutersFail` | Two splits were allowed, for any cause | Still at most two, and none without a cause. A timeout must really have passed. |
+| `TestStormThatATreeWakesIsOneEpoch`, `TestPassesOfAStormHitInOneEpoch` | One of five builds, and half of the storms, had to be whole | The same, and each split needs a cause. For the tree that replaces the check of 230 ms, since coalescing has its own timeout. |
 | `TestMessageStormIsExactlyOneEpochInEveryOrder` | | 200 threads on 150 simulated nodes, with any part of the messages late |
 | `TestSlowThreadsKeepTheirTurnsUntilTheTimeout` | Ten gaps ended the phase | In virtual time |
 
@@ -34,11 +34,11 @@ How often a busy pool splits a storm is a figure of `bench storms`.
 
 ## Review by an independent model
 
-The new checks are stricter for a split without a cause, of which two were allowed, and **looser for the number of splits**. They are not as strict in every respect:
+This concerns a first version, which had dropped the bounds on the number of splits. Its checks were stricter for a split without a cause, of which two were allowed, and **looser for the number of splits**. They were not as strict in every respect:
 
 - `RequireSplitCause` takes `clock` and `recovery` on the product's word, and accepts any partial stop. For `time` it checks that the timeout has passed, but not that the host was the reason.
 - One whole storm suffices. `TestPassesOfAStormHitInOneEpoch` required more than half, and the tests under faults at most two more epochs than storms. A defect that loses markers in a router's failure, so that most stops there wait for their timeout and split, now passes.
 - `TestStormThatATreeWakesIsOneEpoch` gave up after five builds. It and the other loops now have no bound, so a defect that always names a limit fails only by a timeout of the test.
 
-No bound on that number holds on a host that stalls, so none was restored. The simulated storm and the gate's tests in virtual time cover the rule, but only `bench storms` shows the frequency on real processes.
+**All those bounds are restored, and the loops are gone.** No bound holds on a host that stalls, so CI runs these tests in a pass of their own.
 The other assertions about faults and stops that changed at the same time are as strict, or follow a changed rule. The fault suite and the models did not change, and the simulation only waits for a node that has left.

@@ -106,5 +106,6 @@ func checkStormsUnderFaults(t *testing.T, listTargets func(pool *harness.Pool) [
 	require.Equal(t, "true", string(ended.Result), ended.Error)
 	stormCount := len(faults) * stormsPerFault
 	t.Logf("%d storms under %d faults took %d epochs: %v", stormCount, len(faults), len(hitCounts), hitCounts)
-	assert.Contains(t, hitCounts, threadCount)
+	// A stall of the host can spread the hits of a storm over more time than an epoch collects.
+	assert.LessOrEqual(t, len(hitCounts), stormCount+max(2, stormCount/20))
 }

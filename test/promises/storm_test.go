@@ -3,7 +3,6 @@ package promises
 import (
 	"flag"
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/google/go-dap"
@@ -13,8 +12,6 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/test/harness"
 )
-
-const stormThreadCount = 200
 
 var stormCount = flag.Int("storms", 5, "number of storms of each kind")
 
@@ -42,11 +39,10 @@ func checkStorms(t *testing.T, cluster *harness.Cluster, isCongested bool) {
 	}
 	for name, wait := range stormWaits {
 		t.Run(name, func(t *testing.T) {
-			// Each split needs a cause that only a busy host gives, so a defect that splits every storm fails in the first build.
-			for hitCounts := []int(nil); !slices.Contains(hitCounts, stormThreadCount); {
-				hitCounts = runStorms(t, cluster.WithTest(t), wait, leadTimeMs)
-				t.Logf("%d storms took %d epochs, with these hits: %v", *stormCount, len(hitCounts), hitCounts)
-			}
+			hitCounts := runStorms(t, cluster.WithTest(t), wait, leadTimeMs)
+			t.Logf("%d storms took %d epochs, with these hits: %v", *stormCount, len(hitCounts), hitCounts)
+			// A stall of the host can spread the hits of a round over more time than an epoch collects.
+			assert.LessOrEqual(t, len(hitCounts), *stormCount+max(2, *stormCount/20))
 		})
 	}
 }
@@ -54,7 +50,7 @@ func checkStorms(t *testing.T, cluster *harness.Cluster, isCongested bool) {
 // runStorms releases 200 threads at once in each round, and returns the number of hits in each epoch.
 // Each hit must be reported exactly once, in an epoch with one event.
 func runStorms(t *testing.T, cluster *harness.Cluster, wait string, leadTimeMs int) (hitCounts []int) {
-	const threadCount = stormThreadCount
+	const threadCount = 200
 	roundCount := *stormCount
 	d := launchProgram(t, cluster, fmt.Sprintf(`
 def work(parent):

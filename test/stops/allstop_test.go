@@ -17,13 +17,6 @@ import (
 
 func TestStormOpensOneEpoch(t *testing.T) {
 	cluster := harness.StartCluster(t, 8)
-	for !runStorm(t, cluster) {
-		t.Log("the storm is repeated in a new build")
-	}
-}
-
-// runStorm returns false if a busy host has split the storm.
-func runStorm(t *testing.T, cluster *harness.Cluster) (isWhole bool) {
 	s := e2e.LaunchProgram(t, cluster, `
 def work(parent):
     send_message(parent, None)
@@ -41,11 +34,6 @@ def main():
     return len([join_thread(thread) for thread in threads])
 `, nil)
 	stopped := s.RequireStop()
-	if stopped.HitCount < 200 || !stopped.Complete {
-		harness.RequireSplitCause(s.Context, t, s.Client, stopped, true)
-		s.Close()
-		return false
-	}
 	require.Equal(t, 200, stopped.HitCount)
 	require.True(t, stopped.AllThreadsStopped)
 	nodes := map[string]bool{}
@@ -56,7 +44,6 @@ def main():
 	require.Len(t, nodes, 8)
 	s.ResumeBuild(stopped.ThreadId)
 	e2e.RequireResult(t, "200", s.RequireEnd())
-	return true
 }
 
 // trafficProgram keeps its counters in the statements that send and receive, so they are exact at every safe point.

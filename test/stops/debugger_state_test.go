@@ -264,5 +264,6 @@ def main():
 		hitCount, followsWholeStorm = hitCount+stopped.HitCount, stopped.HitCount == threadCount
 		require.NoError(t, b.ContinueBuild(harness.NewContext(t), stopped.ThreadId))
 	}
-	require.Positive(t, wholeCount)
+	// A node that gets no processor in time splits a storm, with or without a hit count.
+	require.Greater(t, wholeCount, stormCount/2)
 }

@@ -12,9 +12,15 @@ import (
 func TestStormThatATreeWakesIsOneEpoch(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	t.Parallel()
-	for cluster := harness.StartCluster(t, 6); countStopsOfATreeStorm(t, cluster) > 1; {
-		t.Log("the storm is repeated in a new build")
+	// A busy host can use up the budget of one stop. A defect that always does so must not pass.
+	const maxBuildCount = 5
+	cluster := harness.StartCluster(t, 6)
+	for range maxBuildCount {
+		if countStopsOfATreeStorm(t, cluster) == 1 {
+			return
+		}
 	}
+	t.Fatalf("the storm has split in all %d builds", maxBuildCount)
 }
 
 // countStopsOfATreeStorm runs one build, and requires that its storm splits only for a cause that the first stop names, and loses no hit.
@@ -49,14 +55,7 @@ def main():
 
 // The first hit is that of a thread that no message has woken, so no node waits for a marker. A late marker has the same effect.
 func TestStormWithoutAMarkerIsOneEpoch(t *testing.T) {
-	for cluster := harness.StartCluster(t, 4); !runStormWithoutAMarker(t, cluster); {
-		t.Log("the storm is repeated in a new build")
-	}
-}
-
-// runStormWithoutAMarker returns false if a busy host has split the storm.
-func runStormWithoutAMarker(t *testing.T, cluster *harness.Cluster) (isWhole bool) {
-	s := e2e.LaunchProgram(t, cluster, `
+	s := e2e.LaunchProgram(t, harness.StartCluster(t, 4), `
 def run_worker(peers, parent, payload):
     if parent:
         send_message(parent, None)
@@ -70,10 +69,5 @@ def main():
     sleep_ms(10)
     run_worker(peers, None, "x" * 300000)
 `, nil)
-	defer s.Close()
-	stopped := s.RequireStop()
-	if stopped.HitCount != 4 {
-		harness.RequireSplitCause(s.Context, t, s.Client, stopped, false)
-	}
-	return stopped.HitCount == 4
+	require.Equal(t, 4, s.RequireStop().HitCount)
 }
