@@ -1,6 +1,6 @@
 # Figures of earlier releases
 
-These were in the manual until newer ones replaced them. Its setups are Host, Fleet and Pool.
+These were in the manual, and precede 814fc310. Its setups are Host, Fleet and Pool.
 
 ## Cost of the fixes after d0559017
 
@@ -26,3 +26,48 @@ On 200 machines, the previous release 0962a31 and commit 60f2a84 ran alternately
 
 On half the Pool, with three controllers, mixed traffic of `--builds 20` for 105 s gave 69 / 174 ms at p50 / p99, and 0 of 1,303 stops were incomplete (c90acd74). The bare barrier took 43 / 122 ms; see [late reports](late-reports.md).
 On Fleet, 575ed13 took 41–42 ms from a hit at p50, and 59–61 ms from `continue`, in runs that alternated with c90acd74.
+
+## Other targets
+
+These are three runs of 846e7f6 on Host, unless a row names another setup or commit.
+
+| # | Measure | Command | Figure | Target |
+|---|---|---|---|---|
+| 5 | 40 sessions listing without pause: slowest listing; another build's spawn and join, p99 | `bench overload --nodes 64 --duration 10s` | 614–764 ms; from 3–4 to 13 ms; no live node declared dead (bd535a6) | 1 s; at most double: missed |
+| 7 | Delivery p99 | `bench storms` | 5 ms (0f592724); Fleet 42–58 ms (c90acd74) | Fleet 20 ms: missed |
+| 7 | A request and its reply on an idle pool | `bench round-trips --nodes 16` | 1.0–1.2 ms (0f592724); 0.7–0.8 ms without routers (575ed13) | |
+| 7 | Messages a second, in one build and in all | `bench messages`, `bench pool --traffic messages` | 592,000–735,000. The Pool passed 759,000 of 800,000 offered, and 1,379,000 of 1,600,000 (2a58126). | 200,000; Pool 800,000: only when more is offered |
+| 8 | 4,000 threads running; spawns and joins; stop p50 after 60,000 have ended | `bench spawns` | 241–281 ms; 32,000–36,000 a second; 6 ms, as before. Fleet 481 ms (2a58126) | 0.5 s; 15,000; unchanged |
+| 9 | Build time of a Starlark program against `ninja` on 8 cores, median | `bench ninja` | Lua 1.06, zstd 1.03 (575ed13) | 1.1 |
+| 9 | Build time against max(critical path, CPU time / slots); cost of a false condition | `bench makespan --nodes 24 --slots 1 --jobs 800 --time-percent 5` | 1.13–1.29; between −9% and +9%, which is the noise (bd535a6). Fleet 1.55 (575ed13). 1,000 jobs on 150 machines: 1.43 alone, 2.5–2.6 beside another user's 40 builds of messages, and 6.6 beside the same user's (9621d1a) | Fleet 1.25: missed; 2% |
+| 10 | Sync / fetch of 4 KB; 300 KB; 300 MB | `bench artifacts --nodes 8` | 1.5 / 0.5 ms; 3.3 / 1.7 ms; 390 / 358 ms, as medians. That is 51–58% of the limit for 300 MB, and at most 21% below. | 50%: missed below 300 MB |
+| 10 | 6.4 MB to 300 commands on 299 nodes | `bench artifacts` | 1.6–1.7 s | 50%: missed |
+| 12 | A blocked thread; a node; all controllers' growth for one build | `bench memory` | 26 KB; 142 MB on one node of the Pool after its load (2a58126); 52–59 MB (bd535a6) | 30 KB; 300 MB; 50 MB: missed |
+| 12 | Memory of all nodes over a pause / a run of 30 minutes | `bench memory --nodes 8 --threads 400 --rate 2000` | 162–166 / 176–182 MB (575ed13) | Flat |
+| 13 | Stop p50 / p99 of 40,000 threads on 1,000 nodes, which saturate the host | `bench storms --threads 40000 --max-nodes 1000 --storms 100 --snapshot-interval 15` | 103–123 / 830–2,200 ms, and one of three runs timed out (575ed13). No figure on real machines. | p99 150 ms: missed |
+| 14 | Without a pool, against Ninja 1.11, on eight cores: libgit2 cold; unchanged; after one edit | Alternating runs of both tools | 0.97–1.08 times, median 1.04; 0.02 s; at most 0.03 s more (fd4cbed) | 1.05: missed in two of three runs; 0.1 s; 0.3 s more |
+| 14 | The same for 30,000 / 110,000 short edges | `bench/ninja-graph ALLSTOP EDGE_COUNT` | 0.85 / 0.77–0.84 times; 0.05 / 0.12 s, against 0.46 / 1.7 s; 0.1 / 0.7 s less (fd4cbed) | 0.1 s: missed for 110,000 |
+| 14 | CPU time that recording adds to a file of libgit2 on a warm node; that of the daemons for an empty edge | `go test -v -run RecordingCost ./test/userfiles -project DIR`, on three nodes | 24–30%; 17–20 ms (e851165) | 25%: missed in one of three runs; 15 ms: missed |
+| 15 | Open an ended build of 4,000 threads, until an editor has the failed stack and its locals; write its dump | `bench replay --nodes 16 --repeats 3`, on six cores | 159–278 ms; 204–377 ms (0064e13) | 1 s |
+| 15 | A step back after a million events, with its locals | The same | p50 1–4 ms, at most 18. The first takes 2.3–2.8 s if it follows the stop at once, and 3 ms after 5 s. (0064e13) | 50 ms: missed by an immediate first step |
+| 15 | Elapsed time that recording adds: commands; only messages or only spawns | [Alternating runs](post-mortem.md#the-cost-of-ended-threads) on four nodes | None measurable; 4% (5f7932f) | 3%: missed by the latter |
+| 15 | Merged native stacks of 600 frozen commands on 8 / 75 / 300 nodes, mean of five stops | `go test -run '^$' -bench Merged -benchtime 5x ./test/native` | 0.13 / 0.17 / 0.42 s, at most 0.44 s, in one run | 2 s |
+
+At 575ed13, a workspace of 30,000 files of 4 KB uploaded in 13 s, and in 5 s when unchanged, to eight nodes on one disk
+(`go test -run '^$' -bench Upload -benchtime 1x ./internal/store/workspace`).
+
+## Test suites
+
+`go test -v ./test/suites -run RealSuite -project DIR` divides each time by max(longest test, total time / slots). The target is 1.25. These are three runs of 5ef94b84, each on eight cores of the Host's hardware, with four nodes.
+
+| Suite | Known durations | First run | `ctest` or `meson test` |
+|---|---|---|---|
+| libgit2 | 0.94–1.04 | 0.96–1.05 | 1.00 |
+| Abseil | 0.94–1.02 | 1.18–1.31 | 1.08–1.10 |
+| GLib | 1.01–1.12 | 1.31–1.36 | 1.18–1.22 |
+| Mbed TLS | 1.11–1.32 | 1.25–1.37 | 1.11–1.14 |
+| Pixman | 1.40–1.61 | 1.46–1.65 | 1.36–1.39 |
+| libarchive | 1.61–1.87 | 1.79–2.14 | 1.03 |
+| fmt, 0.1 s | 7.2–8.1 | 10.4–11.4 | 1.21–1.23 |
+
+A run costs 0.1 s, and each file system call 20 µs. The [journal](test-runner.md#seven-suites-on-a-quiet-machine) discusses the misses. Verdicts were equal, except where Mbed TLS's tests race under `ctest -j8`.
