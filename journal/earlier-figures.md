@@ -22,7 +22,11 @@ Pixman's tests ran on nodes with d0559017 and bc83f78b. Of libarchive's, d055901
 
 On 200 machines, the previous release 0962a31 and commit 60f2a84 ran alternately, three times each. A cold build took 82–87 s and 30–31 s, and one edit 21–25 s and 1.4–2.6 s.
 
+On 48 machines, a chain of seven archives took 1.3 s and one of 200 copies 5.0 s, against 0.7–1.1 s and 0.8 s under `ninja` (1f09bdf).
+
 ## Stops
+
+Three minutes after a load, a node has its idle numbers of sockets and goroutines again, but not its idle memory. On one host, 12 nodes had 7 MB each at first, 49–64 MB under each of three runs of `bench pool`, and 26–31 MB after each (aa187253).
 
 On half the Pool, with three controllers, mixed traffic of `--builds 20` for 105 s gave 69 / 174 ms at p50 / p99, and 0 of 1,303 stops were incomplete (c90acd74). The bare barrier took 43 / 122 ms; see [late reports](late-reports.md).
 On Fleet, 575ed13 took 41–42 ms from a hit at p50, and 59–61 ms from `continue`, in runs that alternated with c90acd74.
@@ -33,6 +37,7 @@ These are three runs of 846e7f6 on Host, unless a row names another setup or com
 
 | # | Measure | Command | Figure | Target |
 |---|---|---|---|---|
+| 4 | `stopped` to all 765 stacks, with 180 threads in `c++`, on 180 one-core machines, p50 / max | `bench pool --traffic native --builds 4 --threads-per-node 17 --compilers-per-node 4 --stacks 4000`, one run | 71 / 98 ms (6c5ad90) | Pool p99 1 s |
 | 5 | 40 sessions listing without pause: slowest listing; another build's spawn and join, p99 | `bench overload --nodes 64 --duration 10s` | 614–764 ms; from 3–4 to 13 ms; no live node declared dead (bd535a6) | 1 s; at most double: missed |
 | 7 | Delivery p99 | `bench storms` | 5 ms (0f592724); Fleet 42–58 ms (c90acd74) | Fleet 20 ms: missed |
 | 7 | A request and its reply on an idle pool | `bench round-trips --nodes 16` | 1.0–1.2 ms (0f592724); 0.7–0.8 ms without routers (575ed13) | |
