@@ -13,3 +13,5 @@ Only a directory that no makefile, variable or command line names, but a script 
 **Fix.** None yet. Following `include` would miss recursive and computed names. The expanded command lines of the recipes would give what Ninja's manifest gives, and need Make to be observed. An `.allstopignore` in the project keeps the build local.
 
 **Test.** `TestRuleInADirectoryThatOnlyAnotherMakefileNamesKeepsTheBuildLocal` (test/makepool) is expected to fail.
+
+**A way that keeps `sudo`.** A seccomp observer needs `no_new_privs`. The watcher of local commands does not, and already stops at each `execve`, where the expanded recipe is the shell's argument. It would have to follow console commands too.
