@@ -91,3 +91,8 @@ libarchive without its tests, as CPU time over Ninja's, in three alternating run
 ## A trap in measuring
 
 `perf record` without `-N` adds a hard link to each profiled program. That changes its ctime, and sends a test that uses it to the client.
+
+## The wait for `SIGCHLD` is reverted
+
+In a run of the quick tests on two cores, as a user other than root, a supervisor outlived its killed agent. Its first process was a zombie, and a `SIGCHLD` sent by hand ended the supervisor at once.
+Where the signal was lost is unknown; the agent was that process's tracer. The supervisor blocks in `wait4` again, so a command's cost is up to 0.7 ms above the figures here. `TestExitIsSeenWithoutASignal` uses a child without an exit signal.

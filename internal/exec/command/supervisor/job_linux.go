@@ -4,9 +4,7 @@ import (
 	"errors"
 	"math"
 	"os"
-	"os/signal"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -285,22 +283,16 @@ func hasChildren() bool {
 	}
 }
 
-var getChildSignals = sync.OnceValue(func() <-chan os.Signal {
-	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, unix.SIGCHLD)
-	return signals
-})
-
-// reapUntilExit reaps children, adopted ones included, until firstPID exits. It does not block
-// in wait4, because the Go runtime would poll that thread 60 times before it goes to sleep.
+// reapUntilExit reaps children, adopted ones included, until firstPID exits. It blocks in wait4, since a wait for SIGCHLD can
+// miss the exit of a child whose tracer is killed.
 func reapUntilExit(firstPID int) Exit {
-	for childSignals := getChildSignals(); ; {
-		// The call cannot fail, because firstPID is a child.
+	for {
+		// The only possible error is EINTR, because firstPID is a child.
 		var status unix.WaitStatus
-		switch pid, _ := unix.Wait4(-1, &status, unix.WALL|unix.WNOHANG, nil); {
-		case pid == 0:
-			<-childSignals
-		case pid != firstPID:
+		if pid, _ := unix.Wait4(-1, &status, unix.WALL, nil); pid != firstPID {
+			continue
+		}
+		switch {
 		case status.Signaled():
 			return Exit{Code: SignalExitBase + int(status.Signal()), Signal: status.Signal()}
 		case status.Exited():
