@@ -33,11 +33,13 @@ func TestShownVariableSurvivesTheLossOfAnIsolatedNode(t *testing.T) {
 	t.Parallel()
 	pool, ctx := harness.StartNetworkPool(t, nil, make([][]string, 4)), harness.NewContext(t)
 	build := pool.Client.SubmitProgram(`
+def read_uuid():
+    return run_command(["cat", "/proc/sys/kernel/random/uuid"]).stdout.strip()
 def main():
+    values = [read_uuid()]
     print("node:", get_node().name)
-    values = []
     for _ in range(40):
-        values.append(run_command(["cat", "/proc/sys/kernel/random/uuid"]).stdout.strip())
+        values.append(read_uuid())
         sleep_ms(50)
     return values
 `)
