@@ -44,7 +44,7 @@ func StartCluster(t testing.TB, nodeCount int, arguments ...string) *Cluster {
 		if t.Failed() {
 			c.logProblems()
 		}
-		c.StopMembers()
+		c.endMembers()
 		require.NoError(t, removal.RemoveTree(c.Directory))
 	})
 	c.StartMembers()
@@ -65,8 +65,17 @@ func (c *Cluster) StartMembers() {
 	RunAllstop(c.t, c.arguments...).RequireSuccess(c.t)
 }
 
-// StopMembers ends all members and keeps their data.
+// StopMembers ends all members, and keeps their data and ports.
 func (c *Cluster) StopMembers() {
+	c.t.Helper()
+	members := c.ListMembers()
+	c.endMembers()
+	for _, member := range members {
+		holdAddress(c.t, member.Address)
+	}
+}
+
+func (c *Cluster) endMembers() {
 	c.t.Helper()
 	RunAllstop(c.t, "cluster", "down", "--directory", c.Directory).RequireSuccess(c.t)
 }

@@ -27,7 +27,7 @@ func BorrowCluster(t testing.TB) *Cluster {
 	t.Cleanup(func() {
 		if t.Failed() {
 			cluster.logProblems()
-			cluster.StopMembers()
+			cluster.endMembers()
 			return
 		}
 		listing := cluster.RunAllstop("ps", "--json").RequireSuccess(t)
