@@ -17,6 +17,7 @@ import (
 	"github.com/google/go-dap"
 
 	"allstop/test/dapclient"
+	"allstop/test/harness/ports"
 )
 
 // interruptTimeout is the time after which an interrupted client is killed.
@@ -31,7 +32,8 @@ type environment struct {
 	// directory holds the workspace and, if the benchmark made them, the binary and the cluster.
 	directory, clusterDirectory string
 	// variables are NAME=value entries for each run of the binary.
-	variables []string
+	variables  []string
+	portHolder ports.Holder
 }
 
 // parameters holds the values for a program's get_param.
@@ -74,7 +76,14 @@ func (e *environment) openEnvironment(ctx context.Context) (err error) {
 	}
 	e.clusterDirectory = filepath.Join(e.directory, "cluster")
 	e.configPath = filepath.Join(e.clusterDirectory, "client.json")
-	return e.startCluster(ctx)
+	if err := e.startCluster(ctx); err != nil {
+		return err
+	}
+	members, err := e.listMembers(ctx)
+	for _, member := range members {
+		err = errors.Join(err, e.portHolder.HoldPort(member.Address))
+	}
+	return err
 }
 
 // startCluster starts the members of the local cluster that are down.
@@ -100,6 +109,7 @@ func (e *environment) stopCluster(ctx context.Context) error {
 
 func (e *environment) close() {
 	defer e.link.close()
+	defer e.portHolder.ReleasePorts()
 	if e.clusterDirectory != "" {
 		if err := e.stopCluster(context.Background()); err != nil {
 			fmt.Fprintln(os.Stderr, "bench:", err)

@@ -11,7 +11,7 @@ import (
 
 // flagsAcceptingZero lists the numeric flags for which 0 is valid. All others must be positive.
 var flagsAcceptingZero = []string{
-	"barrier-processes", "compilers", "compilers-per-node", "cores", "edits", "ended", "fault-interval", "listings", "machines", "network-mbit-s",
+	"barrier-processes", "compilers", "compilers-per-node", "cores", "edits", "ended", "fault-interval", "held-builds", "listings", "machines", "network-mbit-s",
 	"node-cpu-percent", "round-trip", "snapshot-interval", "stacks", "steps", "stops", "storm-interval-ms", "time-percent", "warmup-ms",
 }
 

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -29,8 +30,10 @@ const (
 // largeRun builds a largeProject, for target 22.
 type largeRun struct {
 	*poolRun
-	project     largeProject
-	hasDebugger bool
+	project          largeProject
+	hasDebugger      bool
+	coreCount        int
+	progressInterval time.Duration
 }
 
 func defineLarge(flags *flag.FlagSet) func(context.Context, *environment) error {
@@ -42,10 +45,13 @@ func defineLarge(flags *flag.FlagSet) func(context.Context, *environment) error 
 	flags.IntVar(&p.librarySize, "library-size", 100, "commands of a library, with its link")
 	flags.IntVar(&p.includeCount, "headers", 50, "headers that a compilation reads")
 	flags.IntVar(&p.medianMs, "command-ms", 10000, "the median duration of a compilation")
-	flags.BoolVar(&p.isBusy, "busy", false, "compute for about that long instead of sleeping, which needs a core for each slot")
+	flags.BoolVar(&p.isBusy, "busy", false, "compute for about that long instead of sleeping")
+	flags.IntVar(&run.coreCount, "cores", 0, "the cores of all nodes, for the bound with --busy (default: one for each slot)")
+	flags.BoolVar(&p.hasHistory, "history", false, "give the Ninja build the log of an earlier build, whose durations differ by about 20%")
 	flags.BoolVar(&run.hasDebugger, "debug", false, "attach a session, which pauses the build and lists its stacks")
 	flags.DurationVar(&run.stopInterval, "stop-interval", 2*time.Second, "the mean time for which the session lets the build run")
 	flags.IntVar(&run.stackCount, "stacks", 50, "threads whose stacks the session requests at each stop")
+	flags.DurationVar(&run.progressInterval, "progress-interval", 10*time.Second, "the time between two lines of progress")
 	flags.DurationVar(&run.timeout, "timeout", 15*time.Minute, "the time after which a build fails")
 	return func(ctx context.Context, env *environment) error {
 		if p.includeCount > largeHeaderCount/2 {
@@ -72,36 +78,58 @@ func (r *largeRun) measureForm(ctx context.Context, form string) error {
 	if err != nil {
 		return err
 	}
-	var sum string
+	var result string
 	var elapsed time.Duration
 	switch form {
 	case "ninja":
-		if _, elapsed, err = r.runBuild(ctx, buildDirectory, "ninja", "-C", buildDirectory, "--quiet", "--workspace", p.directory); err == nil {
+		if _, elapsed, err = r.runBuild(ctx, buildDirectory, "ninja", "-C", buildDirectory, "--status", endMarker, "--workspace", p.directory); err == nil {
 			content, readErr := os.ReadFile(filepath.Join(buildDirectory, "sum"))
 			// The outputs would otherwise join the workspace of the build program.
-			sum, err = strings.TrimSpace(string(content)), errors.Join(readErr, os.RemoveAll(buildDirectory))
+			result, err = string(content), errors.Join(readErr, os.RemoveAll(buildDirectory))
 		}
 	case "starlark":
 		var output []byte
 		var build dapclient.Build
 		params := parameters{"libraries": p.countLibraries(), "units": p.librarySize - 1}
 		if output, elapsed, err = r.runBuild(ctx, largeProgram, listRunArguments(filepath.Join(p.directory, largeProgram), params, r.env.maxNodeCount)...); err == nil {
-			err = json.Unmarshal(output, &build)
-			sum = string(build.Result)
+			err = cmp.Or(json.Unmarshal(output, &build), json.Unmarshal(build.Result, &result))
 		}
 	default:
 		return errors.New("--forms has an unknown form, expected ninja or starlark")
 	}
-	if expected := strconv.FormatUint(p.expectedSum, 10); err != nil || sum != expected {
-		return cmp.Or(err, fmt.Errorf("the sum is %q, expected %s", sum, expected))
-	}
-	bound := max(p.totalDuration/time.Duration(slotCount), p.longestDuration)
-	fmt.Printf("22 %s: %d commands on %d slots in %.1f s = %.2f x max(longest command, total / slots); the sum is right\n",
-		form, p.countLibraries()*p.librarySize+1, slotCount, elapsed.Seconds(), elapsed.Seconds()/bound.Seconds())
 	if r.hasDebugger {
-		return r.figures.printStops()
+		// The stops of a build that has failed or timed out count too.
+		err = errors.Join(err, r.figures.printStops())
 	}
+	if err != nil {
+		return err
+	}
+	var sum, cpuMs uint64
+	if _, err := fmt.Sscan(result, &sum, &cpuMs); err != nil || sum != p.expectedSum {
+		return fmt.Errorf("the last output is %q, expected the sum %d and a CPU time", result, p.expectedSum)
+	}
+	fmt.Printf("22 %s: %d commands on %d slots in %.1f s; the sum is right\n", form, p.countLibraries()*p.librarySize+1, slotCount, elapsed.Seconds())
+	r.printBounds(elapsed, time.Duration(cpuMs)*time.Millisecond, slotCount)
 	return nil
+}
+
+// printBounds compares elapsed with the least time for commands that have used cpuTime.
+func (r *largeRun) printBounds(elapsed, cpuTime time.Duration, slotCount int) {
+	printRatio := func(name string, bound time.Duration) {
+		fmt.Printf("22   %.2f x %.1f s, %s\n", elapsed.Seconds()/bound.Seconds(), bound.Seconds(), name)
+	}
+	var totalDuration time.Duration
+	for _, duration := range r.project.durations {
+		totalDuration += duration
+	}
+	longestDuration := slices.Max(r.project.durations)
+	if r.project.isBusy {
+		longestCPUTime := time.Duration(float64(longestDuration) * cpuTime.Seconds() / totalDuration.Seconds())
+		printRatio("max(longest command, CPU time / cores)", max(longestCPUTime, cpuTime/time.Duration(cmp.Or(r.coreCount, slotCount))))
+		return
+	}
+	printRatio("max(longest command, total / slots)", max(longestDuration, totalDuration/time.Duration(slotCount)))
+	printRatio("the order of the manifest without any overhead", r.project.simulateSchedule(slotCount))
 }
 
 // runBuild runs the client with arguments, and prints what it and the members of a local cluster have used.
@@ -118,7 +146,8 @@ func (r *largeRun) runBuild(ctx context.Context, nameSuffix string, arguments ..
 	}
 	var stdout, stderr strings.Builder
 	command := r.env.newCommand(ctx, arguments...)
-	command.Stdout, command.Stderr = &stdout, &stderr
+	var progress progressMeter
+	command.Stdout, command.Stderr = progress.filterOutput(&stdout), progress.filterOutput(&stderr)
 	r.figures, r.startTime, r.duration = newPoolFigures(), time.Now(), r.timeout
 	if err := command.Start(); err != nil {
 		return nil, 0, err
@@ -129,6 +158,7 @@ func (r *largeRun) runBuild(ctx context.Context, nameSuffix string, arguments ..
 	for role, pids := range pidsByRole {
 		observers.Go(func() { r.reportUsage(observerCtx, role, pids) })
 	}
+	observers.Go(func() { progress.reportProgress(observerCtx, r.progressInterval) })
 	if r.hasDebugger {
 		observers.Go(func() { r.debugBuild(observerCtx, nameSuffix) })
 	}
@@ -136,6 +166,9 @@ func (r *largeRun) runBuild(ctx context.Context, nameSuffix string, arguments ..
 	elapsed = time.Since(r.startTime)
 	endObservers()
 	observers.Wait()
+	if text := stderr.String(); err == nil && text != "" {
+		fmt.Println(strings.TrimSpace(text[max(len(text)-2000, 0):]))
+	}
 	if _, isExit := errors.AsType[*exec.ExitError](err); isExit {
 		text := stdout.String() + stderr.String()
 		err = fmt.Errorf("after %.1f s: %w\n%s", elapsed.Seconds(), err, text[max(len(text)-2000, 0):])

@@ -1,4 +1,4 @@
-"""The graph of large_project.go, with a thread for each command. Main returns the sum that the last one writes."""
+"""The graph of large_project.go, with a thread for each command. Main returns what the last one writes."""
 
 LIBRARY_COUNT = get_param("libraries", 1)
 UNIT_COUNT = get_param("units", 1)
@@ -6,7 +6,9 @@ UNIT_COUNT = get_param("units", 1)
 def compile_unit(source):
     headers = read_artifact(get_source(source)).split()[3:]
     inputs = {path: get_source(path) for path in ["tools/compile", source] + [header.removeprefix("../") for header in headers]}
-    return run_command(["sh", "../tools/compile", "unit.o", "../" + source], inputs = inputs, cwd = "build", outputs = ["build/unit.o"]).outputs["build/unit.o"]
+    output = run_command(["sh", "../tools/compile", "unit.o", "../" + source], inputs = inputs, cwd = "build", outputs = ["build/unit.o"]).outputs["build/unit.o"]
+    print("command-ended")  # buildifier: disable=print
+    return output
 
 def link_outputs(threads):
     inputs = {"%d.o" % index: join_thread(thread) for index, thread in enumerate(threads)}
@@ -17,4 +19,4 @@ def build_library(library):
     return link_outputs([spawn_thread(compile_unit, "src/library%d/unit%d.c" % (library, unit)) for unit in range(UNIT_COUNT)])
 
 def main():
-    return int(read_artifact(link_outputs([spawn_thread(build_library, library) for library in range(LIBRARY_COUNT)])).strip())
+    return read_artifact(link_outputs([spawn_thread(build_library, library) for library in range(LIBRARY_COUNT)]))

@@ -28,6 +28,8 @@ const (
 	poolProgressInterval                   = 5 * time.Second
 	// cleanupTimeout bounds what follows the end of a run: reading metrics, killing builds and closing sessions.
 	cleanupTimeout = 10 * time.Second
+	// heldPauseDivisor divides --duration to give the time from which the sessions of --held-builds hold a pause.
+	heldPauseDivisor = 3
 )
 
 // trafficMix lists the traffic of the builds of a mixed run, in turn. pool.star describes each kind.
@@ -36,15 +38,17 @@ var trafficMix = []string{"messages", "compile", "bursts", "requests", "hung", "
 // poolRun is many builds that start together, each with a debug session that stops it every few seconds.
 type poolRun struct {
 	env                                               *environment
-	traffic, metricsAddresses                         string
+	traffic, metricsAddresses, faultProbeAddress      string
+	samplesPath                                       string
 	buildCount, machineCount, stackCount              int
-	snapshotInterval                                  int
+	snapshotInterval, heldBuildCount                  int
 	threadsPerNode, ratePerNode, compilersPerNode     float64
 	loadFactor                                        float64
 	duration, timeout, stopInterval, operationTimeout time.Duration
 
 	startTime time.Time
 	figures   *poolFigures
+	probe     faultProbe
 }
 
 func definePool(flags *flag.FlagSet) func(context.Context, *environment) error {
@@ -56,7 +60,7 @@ func definePool(flags *flag.FlagSet) func(context.Context, *environment) error {
 }
 
 func newPoolRun(flags *flag.FlagSet) *poolRun {
-	run := &poolRun{figures: newPoolFigures()}
+	run := &poolRun{figures: newPoolFigures(), probe: newFaultProbe()}
 	flags.StringVar(&run.traffic, "traffic", mixedTraffic, fmt.Sprintf("the traffic of the builds: mixed or one of %v", listTrafficKinds()))
 	flags.IntVar(&run.buildCount, "builds", 40, "builds, each with a debug session; they share the load of the pool")
 	flags.IntVar(&run.machineCount, "machines", 0, "the number of nodes for which the load is sized (default: the live nodes)")
@@ -71,6 +75,9 @@ func newPoolRun(flags *flag.FlagSet) *poolRun {
 	flags.IntVar(&run.stackCount, "stacks", 50, "threads whose stacks a session requests at each stop, beside the merged stacks of all")
 	flags.IntVar(&run.snapshotInterval, "snapshot-interval", 0, "stops of a session between two checks of a whole snapshot (default: none)")
 	flags.StringVar(&run.metricsAddresses, "metrics", "", "the controllers' --metrics addresses, separated by commas, for exact counts of their health changes")
+	flags.StringVar(&run.faultProbeAddress, "fault-probe", "", "the --metrics address of a member that you silence with its group during the run, which dates that fault")
+	flags.IntVar(&run.heldBuildCount, "held-builds", 0, "builds that stay paused from a third of --duration until they have recovered from the fault")
+	flags.StringVar(&run.samplesPath, "samples", "", "the file to write the durations of each row to, as JSON, in nanoseconds; a miss is the largest int64")
 	return run
 }
 
@@ -84,6 +91,9 @@ func (r *poolRun) checkOptions() error {
 	}
 	if r.timeout <= r.duration {
 		return fmt.Errorf("--timeout is %v, expected more than the --duration of %v", r.timeout, r.duration)
+	}
+	if r.heldBuildCount > 0 && r.faultProbeAddress == "" {
+		return fmt.Errorf("--held-builds is %d without --fault-probe, expected both or neither", r.heldBuildCount)
 	}
 	return nil
 }
@@ -110,6 +120,10 @@ func (r *poolRun) measurePool(ctx context.Context) error {
 	var buildGroup, backgroundGroup sync.WaitGroup
 	backgroundGroup.Go(func() { r.pollNodeHealth(ctx, nodes) })
 	backgroundGroup.Go(func() { r.printProgress(ctx) })
+	var faultErr error
+	if r.faultProbeAddress != "" {
+		backgroundGroup.Go(func() { faultErr = r.announceFault(ctx) })
+	}
 	for _, build := range builds {
 		buildGroup.Go(func() { r.figures.recordResult(build, r.runBuild(ctx, build, &backgroundGroup)) })
 	}
@@ -119,11 +133,22 @@ func (r *poolRun) measurePool(ctx context.Context) error {
 	cleanupCtx, cancelCleanup := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancelCleanup()
 	err = r.figures.printFigures(builds, r.duration, time.Since(r.startTime))
+	if r.samplesPath != "" {
+		err = errors.Join(err, r.figures.writeSamples(r.samplesPath))
+	}
 	var healthErr error
 	backgroundGroup.Go(func() { healthErr = printHealthChanges(cleanupCtx, addresses, initialHealthChanges) })
 	killErr := r.killBuilds(cleanupCtx, builds)
 	backgroundGroup.Wait()
-	return errors.Join(err, healthErr, killErr)
+	return errors.Join(err, healthErr, killErr, faultErr)
+}
+
+func (r *poolRun) announceFault(ctx context.Context) error {
+	if err := r.probe.waitForFault(ctx, r.faultProbeAddress); err != nil {
+		return err
+	}
+	fmt.Printf("%3.0f s: %s fell silent at %s\n", time.Since(r.startTime).Seconds(), r.faultProbeAddress, r.probe.faultTime.UTC().Format("15:04:05.000"))
+	return nil
 }
 
 // planBuilds divides the load of the pool between the builds, and prints the size of one.
@@ -137,7 +162,7 @@ func (r *poolRun) planBuilds() []*poolBuild {
 		r.buildCount, r.traffic, r.machineCount, r.loadFactor, threadCount, nodeCount, rate)
 	builds := make([]*poolBuild, r.buildCount)
 	for index := range builds {
-		build := &poolBuild{traffic: r.traffic, nodeCount: nodeCount}
+		build := &poolBuild{traffic: r.traffic, nodeCount: nodeCount, holdsPause: index < r.heldBuildCount}
 		if r.traffic == mixedTraffic {
 			build.traffic = trafficMix[index%len(trafficMix)]
 		}

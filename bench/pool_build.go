@@ -23,8 +23,9 @@ type poolBuild struct {
 	params                 parameters
 	nodeCount, offeredRate int
 	// id is empty until the build is submitted.
-	id       string
-	hasEnded bool
+	id         string
+	hasEnded   bool
+	holdsPause bool
 }
 
 // messageReport is what the receivers of a build have counted since its previous report.
@@ -43,7 +44,9 @@ func (r *poolRun) runBuild(ctx context.Context, build *poolBuild, sessions *sync
 	build.id = status.Build
 	sessionCtx, endSession := context.WithCancel(ctx)
 	defer endSession()
-	sessions.Go(func() { (&poolSession{poolRun: r, build: build.id}).runSessions(sessionCtx) })
+	sessions.Go(func() {
+		(&poolSession{poolRun: r, build: build.id, holdsPause: build.holdsPause}).runSessions(sessionCtx)
+	})
 
 	status, err := r.waitForBuild(ctx, build.id)
 	if err != nil {

@@ -2,14 +2,18 @@ package main
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"math"
+	"os"
 	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/google/go-dap"
 
 	"allstop/test/dapclient"
 )
@@ -24,7 +28,12 @@ const (
 	attachLabel   = "   attach"
 	editLabel     = "   setBreakpoints"
 	resumeLabel   = "   continue"
-	outageLabel   = "23 complete stop to the next, around misses"
+	newStopLabel  = "23 fault to a new complete stop"
+	heldStopLabel = "23 fault to a held stop that is complete again"
+	refreshLabel  = "   refreshes of a held stop"
+	// These end before the request for variables, which the rows of the listed stacks include.
+	mergedLabel      = "20 any stop to the merged stacks"
+	hitToMergedLabel = "20 first hit to the merged stacks (two clocks)"
 	// These divide a stop on the coordinator's clock, and on that of the node that reported last.
 	broadcastLabel    = "   open to stop broadcast"
 	medianReportLabel = "   open to median report"
@@ -48,6 +57,7 @@ type poolFigures struct {
 	completeStops                                   samples
 	incompleteCount, missingCount, unrequestedCount int
 	rightCount, messageCount                        int
+	unconfirmedThreadCount                          int
 	pollCount, failedPollCount                      int
 	// deliveryCounts counts messages by their delivery time in milliseconds.
 	deliveryCounts                                map[int]int
@@ -106,6 +116,28 @@ func (f *poolFigures) recordUnconfirmedNodes(nodes []string) {
 			f.unconfirmedNodes[node]++
 		}
 	})
+}
+
+// recordUnconfirmedThreads counts the threads whose names have the prefix of a state other than stopped.
+func (f *poolFigures) recordUnconfirmedThreads(threads []dap.Thread) {
+	f.updateFigures(func() {
+		for _, thread := range threads {
+			if strings.HasPrefix(thread.Name, "[") {
+				f.unconfirmedThreadCount++
+			}
+		}
+	})
+}
+
+// writeSamples stores the durations of each row, so that quantiles can span several runs.
+func (f *poolFigures) writeSamples(path string) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	content, err := json.Marshal(f.samples)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, content, 0o644)
 }
 
 func (f *poolFigures) recordMessages(report messageReport) {
@@ -192,11 +224,12 @@ func (f *poolFigures) printStops() error {
 		f.incompleteCount, f.missingCount, f.formatStopQuantile(0.5), f.formatStopQuantile(0.99), f.formatStopQuantile(1), f.unrequestedCount)
 	for _, label := range []string{
 		stopLabel, pauseLabel, continueLabel, hitLabel, broadcastLabel, medianReportLabel, lastReportLabel, publicationLabel, parkLabel, freezeLabel, reportLabel,
-		listedLabel, listingLabel, attachLabel, editLabel, resumeLabel, outageLabel,
+		mergedLabel, hitToMergedLabel, listedLabel, listingLabel, attachLabel, editLabel, resumeLabel, newStopLabel, heldStopLabel,
 	} {
 		f.samples[label].printRow(label)
 	}
 	f.unconfirmedNodes.printUnconfirmedNodes()
+	fmt.Printf("   threads that were not stopped, over all stops: %d\n", f.unconfirmedThreadCount)
 	fmt.Printf("   nodes slowest in a complete stop: %s\n", f.slowestNodes.formatLargest())
 	if len(f.sessionErrors) > 0 {
 		return fmt.Errorf("%d session errors; distinct ones: %s", f.sessionErrors.sumCounts(), f.sessionErrors.formatLargest())

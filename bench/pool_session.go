@@ -33,7 +33,8 @@ type poolSession struct {
 	client                *dapclient.Client
 	lastEpoch             ids.Epoch
 	cycleCount, stopCount int
-	outages               outageMeter
+	// holdsPause is set for the sessions of --held-builds.
+	holdsPause, hasRecovered bool
 }
 
 // runSessions attaches again after each failure, until the duration of the run has passed or ctx ends.
@@ -43,13 +44,12 @@ func (s *poolSession) runSessions(ctx context.Context) {
 		err := s.runSession(ctx)
 		if err != nil && ctx.Err() == nil {
 			s.figures.recordSessionError(err)
-			s.outages.recordMiss()
 		}
 		// An adapter that has no answer from the pool is slow to exit, so the error is recorded first.
 		if s.client != nil {
 			s.client.Close()
 		}
-		if err != nil {
+		if err != nil && !s.isRecovering() {
 			wakeup.SleepFor(ctx, s.stopInterval)
 		}
 	}
@@ -86,26 +86,40 @@ func (s *poolSession) runSession(ctx context.Context) (err error) {
 		if err = s.letBuildRun(ctx); err != nil || !s.hasTimeLeft() {
 			break
 		}
-		if s.cycleCount++; s.cycleCount%2 == 0 {
+		switch s.cycleCount++; {
+		case s.isRecovering():
+			err = s.pauseUntilComplete(ctx)
+		case s.shouldHoldPause():
+			err = s.holdPause(ctx)
+		case s.cycleCount%2 == 0:
 			err = s.pauseBuild(ctx)
-		} else {
+		default:
 			err = s.stopAtBreakpoints(ctx)
 		}
-		if s.cycleCount%cyclesPerAttach == 0 {
+		if err = s.ignoreReplacedStop(ctx, err); s.cycleCount%cyclesPerAttach == 0 && !s.isRecovering() {
 			break
 		}
 	}
 	return err
 }
 
-// letBuildRun waits for about one stop interval. It resumes from stops that the session has not
+// letBuildRun waits for about one stop interval, or until the fault. It resumes from stops that the session has not
 // requested: those at a failure, at a late hit, or left by the previous session.
 func (s *poolSession) letBuildRun(ctx context.Context) error {
 	intervalCtx, cancel := context.WithTimeout(ctx, min(s.stopInterval/2+rand.N(s.stopInterval), s.duration-time.Since(s.startTime)))
 	defer cancel()
+	if !s.hasRecovered {
+		go func() {
+			select {
+			case <-s.probe.detected:
+				cancel()
+			case <-intervalCtx.Done():
+			}
+		}()
+	}
 	for {
 		stopped, err := s.waitForNewStop(intervalCtx)
-		if errors.Is(err, context.DeadlineExceeded) {
+		if err != nil && errors.Is(err, intervalCtx.Err()) {
 			return ctx.Err()
 		}
 		if err != nil {
@@ -128,10 +142,12 @@ func (s *poolSession) waitForNewStop(ctx context.Context) (dapclient.Stopped, er
 	}
 }
 
+func (s *poolSession) requestPause(ctx context.Context) error {
+	return s.client.CallAdapter(ctx, "pause", dapclient.Object{"threadId": mainThreadID}, nil)
+}
+
 func (s *poolSession) pauseBuild(ctx context.Context) error {
-	stopped, err := s.measureStop(ctx, pauseLabel, func(ctx context.Context) error {
-		return s.client.CallAdapter(ctx, "pause", dapclient.Object{"threadId": mainThreadID}, nil)
-	})
+	stopped, err := s.measureStop(ctx, pauseLabel, s.requestPause)
 	if err != nil {
 		return err
 	}
@@ -168,11 +184,11 @@ func (s *poolSession) resumeBuild(ctx context.Context, stopped dapclient.Stopped
 	return s.runOperation(ctx, resumeLabel, func(ctx context.Context) error { return s.client.ContinueBuild(ctx, stopped.ThreadId) })
 }
 
-// measureStop calls request, waits for the stop that it causes and lists that stop. A stop that does not come is a miss.
-func (s *poolSession) measureStop(ctx context.Context, label string, request func(context.Context) error) (stopped dapclient.Stopped, err error) {
+// requestStop calls request, and returns the stop that it causes with the time from which its latency counts. A stop that does not come is a miss.
+func (s *poolSession) requestStop(ctx context.Context, label string, request func(context.Context) error) (stopped dapclient.Stopped, start time.Time, err error) {
 	stopCtx, cancel := context.WithTimeout(ctx, s.operationTimeout)
 	defer cancel()
-	start := time.Now()
+	start = time.Now()
 	if err = request(stopCtx); err == nil {
 		stopped, err = s.waitForNewStop(stopCtx)
 	}
@@ -180,25 +196,34 @@ func (s *poolSession) measureStop(ctx context.Context, label string, request fun
 		if !s.hasBuildEnded(ctx) {
 			s.figures.recordMissingStop()
 		}
-		return stopped, fmt.Errorf("%s: %w", strings.TrimSpace(label), err)
+		return stopped, start, fmt.Errorf("%s: %w", strings.TrimSpace(label), err)
 	}
 	if label == hitLabel && stopped.Timing.FirstHitUnixNs != 0 {
 		start = time.Unix(0, stopped.Timing.FirstHitUnixNs)
 	}
 	s.figures.recordStop(label, stopped, stopped.Time.Sub(start))
-	if !stopped.Complete {
-		s.outages.recordMiss()
-	} else if duration, hasEndedOutage := s.outages.recordCompleteStop(stopped.Time); hasEndedOutage {
-		s.figures.recordSample(outageLabel, duration)
-		fmt.Printf("%3.0f s: %s: a complete stop after %.1f s without one, at %s\n", time.Since(s.startTime).Seconds(), s.build, duration.Seconds(), stopped.Time.UTC().Format("15:04:05.000"))
+	return stopped, start, nil
+}
+
+// measureStop requests a stop and lists it.
+func (s *poolSession) measureStop(ctx context.Context, label string, request func(context.Context) error) (dapclient.Stopped, error) {
+	stopped, start, err := s.requestStop(ctx, label, request)
+	if err != nil || !stopped.Complete && s.isRecovering() {
+		return stopped, err
 	}
-	err = s.runOperation(ctx, listingLabel, func(ctx context.Context) error { return s.listStop(ctx, stopped) })
+	mergedLatency := missedSample
+	err = s.runOperation(ctx, listingLabel, func(ctx context.Context) error {
+		return s.listStop(ctx, stopped, func() { mergedLatency = rankLatency(time.Since(start), stopped) })
+	})
+	if s.figures.recordSample(mergedLabel, mergedLatency); label == hitLabel {
+		s.figures.recordSample(hitToMergedLabel, mergedLatency)
+	}
 	s.figures.recordSample(listedLabel, rankLatency(time.Since(start), stopped))
 	if err != nil && (strings.Contains(err.Error(), "revision was replaced") || !stopped.Complete && !errors.Is(err, context.DeadlineExceeded)) {
 		// The thread of a node that is silent has no stack and no variables.
 		err = nil
 	}
-	if !stopped.Complete {
+	if !stopped.Complete && !s.isRecovering() {
 		s.printLateConfirmation(ctx)
 	}
 	return stopped, err
@@ -227,8 +252,8 @@ func (s *poolSession) printLateConfirmation(ctx context.Context) {
 	}
 }
 
-// listStop requests what an editor shows: the threads, the variables of one, the stacks of some and the merged stacks of all.
-func (s *poolSession) listStop(ctx context.Context, stopped dapclient.Stopped) error {
+// listStop requests what an editor shows: the threads, the stacks of some, the merged stacks of all and, after handleMergedStacks, the variables of one.
+func (s *poolSession) listStop(ctx context.Context, stopped dapclient.Stopped, handleMergedStacks func()) error {
 	if !stopped.Complete {
 		table, err := s.client.EvaluateExpression(ctx, 0, ":threads state=unconfirmed,unreachable,lost")
 		if err != nil {
@@ -240,6 +265,7 @@ func (s *poolSession) listStop(ctx context.Context, stopped dapclient.Stopped) e
 	if err := s.client.CallAdapter(ctx, "threads", nil, &list); err != nil {
 		return err
 	}
+	s.figures.recordUnconfirmedThreads(list.Threads)
 	var requests []dapclient.Pending
 	for _, thread := range list.Threads[:min(len(list.Threads), s.stackCount)] {
 		requests = append(requests, s.client.SendRequest("stackTrace", dapclient.Object{"threadId": thread.Id}))
@@ -252,6 +278,7 @@ func (s *poolSession) listStop(ctx context.Context, stopped dapclient.Stopped) e
 	if _, err := s.client.EvaluateExpression(ctx, 0, ":stacks"); err != nil {
 		return err
 	}
+	handleMergedStacks()
 	frames, err := s.client.GetStack(ctx, stopped.ThreadId)
 	if stopped.HitCount > 0 {
 		// At a pause, the selected thread may not have started.
