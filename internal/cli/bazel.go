@@ -24,7 +24,6 @@ var (
 	// executingBazelCommands run actions, and otherBazelCommands are all others.
 	executingBazelCommands = strings.Fields("build test run coverage mobile-install")
 	otherBazelCommands     = strings.Fields("analyze-profile aquery canonicalize-flags clean config cquery dump fetch help info license mod print_action query shutdown sync vendor version")
-	bazelRootFiles         = strings.Fields("MODULE.bazel REPO.bazel WORKSPACE.bazel WORKSPACE")
 )
 
 func (app *application) newBazelCommand() *cobra.Command {
@@ -120,14 +119,8 @@ func findExcludingDirectory() (directory string) {
 	if resolved, err := filepath.EvalSymlinks(root); err == nil {
 		root = resolved
 	}
-	for !slices.ContainsFunc(bazelRootFiles, func(name string) bool {
-		info, err := os.Stat(filepath.Join(root, name))
-		return err == nil && !info.IsDir()
-	}) {
-		if root == filepath.Dir(root) {
-			return ""
-		}
-		root = filepath.Dir(root)
+	if root = workspace.FindBazelRoot(root); root == "" {
+		return ""
 	}
 	if workspace.HasIgnoreFileAbove(root) {
 		return root

@@ -35,7 +35,8 @@ Only --config, --priority and --share before all other arguments are Allstop's.`
 		if err != nil {
 			return err
 		}
-		ctx, stop := notifyOfInterrupts(command.Context())
+		// Make deletes its partial targets after SIGQUIT too.
+		ctx, stop := notifyOfInterrupts(command.Context(), syscall.SIGQUIT)
 		defer stop()
 		return app.runMake(ctx, arguments)
 	}
@@ -49,8 +50,8 @@ func (app *application) runMake(ctx context.Context, arguments []string) error {
 	}
 	argv := append([]string{"make"}, arguments...)
 	invocation := remotemake.ParseInvocation(arguments, os.Getenv("MAKEFLAGS"), os.Getenv("GNUMAKEFLAGS"))
-	// Within a build, the launchers already reach the pool.
-	if os.Getenv(compilelauncher.SocketVariable) == "" {
+	// Within a build, the compilers already reach the pool.
+	if os.Getenv(remotemake.BuildVariable) == "" {
 		err = fmt.Errorf("%w: %s is not set", ninjabuild.ErrUnavailable, client.ConfigVariable)
 		if app.getConfigPath() != "" {
 			err = app.runMakeOnPool(ctx, argv, invocation)
@@ -92,7 +93,7 @@ func (app *application) newCompileCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "compile -- COMPILER ARGUMENT...",
 		Short:   "Run a compiler, on the pool if allstop make has started it",
-		Long:    `This is the launcher for a Makefile that names its compiler by a path. Outside allstop make, it only runs the compiler.`,
+		Long:    `This is the launcher for a compiler that allstop make does not recognize by its name, such as a script. Outside allstop make, it only runs the compiler.`,
 		Example: `  allstop make CC="allstop compile -- /opt/gcc/bin/gcc"`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {

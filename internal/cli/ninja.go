@@ -145,10 +145,10 @@ func (app *application) validateNinjaFlags(command *cobra.Command, flags *ninjaF
 }
 
 // notifyOfInterrupts returns a context that the first SIGINT, SIGTERM or SIGHUP ends, with that signal as its cause. A second ends the process.
-func notifyOfInterrupts(parent context.Context) (ctx context.Context, stop func()) {
+func notifyOfInterrupts(parent context.Context, furtherSignals ...os.Signal) (ctx context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(parent)
 	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, append(listTerminationSignals(), os.Interrupt)...)
+	signal.Notify(signals, append(append(listTerminationSignals(), os.Interrupt), furtherSignals...)...)
 	go func() {
 		defer signal.Stop(signals)
 		select {

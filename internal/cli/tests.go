@@ -120,6 +120,7 @@ func (app *application) runTestCommand(ctx context.Context, flags *testFlags) (e
 		return withExitCode(exitUsage, err)
 	}
 	defer suite.Close()
+	suite.ShareTerminal()
 	var junitErr error
 	resultCount, options := 0, testsuite.Options{RetryCount: flags.retryCount}
 	options.HandleResult = func(result *testsuite.Result) {

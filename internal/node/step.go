@@ -22,7 +22,7 @@ type stepProgress struct {
 // recordStepOrigin precedes the directive that lets t, which is at a safe point, begin step.
 func (t *thread) recordStepOrigin(step *pb.Step) {
 	if b := t.build; b.step.id != step.Id {
-		b.step = stepProgress{id: step.Id, origin: &pb.StepOrigin{Attempt: t.image.Attempt}}
+		b.step = stepProgress{id: step.Id, origin: &pb.StepOrigin{Attempt: t.image.Attempt, ContinuationCount: t.image.ContinuationCount}}
 		if t.hasCurrentStack() && t.getReportedState() == pb.ThreadState_THREAD_STATE_STOPPED {
 			t.setStepOrigin()
 		}
@@ -39,7 +39,10 @@ func (t *thread) completeStepOrigin() {
 func (t *thread) setStepOrigin() {
 	// A frame for the coordinator may share the previous origin.
 	step := &t.build.step
-	step.origin = &pb.StepOrigin{Attempt: step.origin.Attempt, Depth: uint32(t.interpreter.GetCallDepth()), SiteCount: t.interpreter.GetSiteCount()}
+	step.origin = &pb.StepOrigin{
+		Attempt: step.origin.Attempt, ContinuationCount: step.origin.ContinuationCount,
+		Depth: uint32(t.interpreter.GetCallDepth()), SiteCount: t.interpreter.GetSiteCount(),
+	}
 }
 
 // GetStepOrigin implements gate.Host.
@@ -76,9 +79,12 @@ func (t *thread) beginEntryStep(isFirstRun bool) {
 	switch origin := step.GetOrigin(); {
 	case origin.GetDepth() > 0 && step.Native == nil && ids.Thread(step.Thread) == t.id && step.Id != t.stepID && origin.Attempt == t.image.Attempt:
 		t.stepID, b.stepper = step.Id, t
-		t.replay.passedSiteCount = max(t.replay.passedSiteCount, origin.SiteCount)
-		t.interpreter.SetStepFromDepth(step.Kind, int(origin.Depth))
-		return
+		// The step ends at the first statement of a later continuation, which counts its sites from 0.
+		if origin.ContinuationCount == t.image.ContinuationCount {
+			t.replay.passedSiteCount = max(t.replay.passedSiteCount, origin.SiteCount)
+			t.interpreter.SetStepFromDepth(step.Kind, int(origin.Depth))
+			return
+		}
 	case t.storedState == stateCatchingUp && b.stepper != t:
 		// A step begins at the logged position.
 		return

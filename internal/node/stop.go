@@ -48,7 +48,8 @@ func (t *threadRun) HandleTrap(trap interpreter.Trap) {
 	}
 	if trap.Reason == pb.HitReason_HIT_REASON_BREAKPOINT && !trap.CompletesStep {
 		point, _ := t.interpreter.GetExecutionPoint().MarshalVT() // The generated encoder has no failure path.
-		hit.PositionId = xxhash.Sum64(binary.AppendUvarint(point, uint64(t.image.Attempt)))
+		// An execution point is unique only within one run of the interpreter.
+		hit.PositionId = xxhash.Sum64(binary.AppendUvarint(binary.AppendUvarint(point, uint64(t.image.Attempt)), t.image.ContinuationCount))
 	}
 	if !t.isInterrupted() {
 		t.hit, t.isHitUnrecorded = hit, true

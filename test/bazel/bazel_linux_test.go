@@ -126,14 +126,21 @@ func TestBazel(t *testing.T) {
 	require.Error(t, bazel.Wait())
 	require.Equal(t, expected, w.takeOutcome(harness.Result{Stdout: stdout.String(), Stderr: e2e.ReadFile(bazel.logPath), ExitCode: bazel.ProcessState.ExitCode()}))
 
-	// A native breakpoint in a test, and an interrupt during its stop.
+	// Native breakpoints in a test, on the editor's path of a source and on a function, and an interrupt during the stop.
 	require.NoError(t, os.Remove(w.gatePath))
 	bazel = startCommand(t, w.newCommand("test", "--compilation_mode=dbg", "//:passing_test"))
-	attachAdapter(dapclient.Object{"name": "get_answer"})
+	attachAdapter(dapclient.Object{"name": "TestRunner"})
 	thread = waitForHit("//:passing_test TestRunner")
-	frames, err := adapter.GetStack(ctx, thread.ID)
-	require.NoError(t, err)
-	require.Contains(t, frames[0].Name, "get_answer")
+	require.NoError(t, setBreakpoint(dapclient.Object{"name": "get_answer"}))
+	source := dapclient.Object{"path": filepath.Join(w.directory, "main.cc")}
+	require.NoError(t, adapter.CallAdapter(ctx, "setBreakpoints", dapclient.Object{"source": source, "breakpoints": []dapclient.Object{{"line": 5}}}, nil))
+	for _, expected := range []string{"main.cc:5", "get_answer"} {
+		require.NoError(t, adapter.ContinueBuild(ctx, thread.ID))
+		thread = waitForHit("//:passing_test TestRunner")
+		frames, err := adapter.GetStack(ctx, thread.ID)
+		require.NoError(t, err)
+		require.Contains(t, frames[0].Name, expected)
+	}
 	require.NoError(t, bazel.Cancel())
 	require.Error(t, bazel.Wait())
 	require.Equal(t, 8, bazel.ProcessState.ExitCode())

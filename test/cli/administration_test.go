@@ -4,7 +4,6 @@ package cli_test
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -56,10 +55,7 @@ func stopDaemon(t *testing.T, command *exec.Cmd) {
 }
 
 func reserveAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
+	return harness.ReserveSubnet(t) + ".1:17400"
 }
 
 func TestOperatorSetsUpAndAdministersAPool(t *testing.T) {

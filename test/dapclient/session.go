@@ -50,6 +50,7 @@ type Thread struct {
 	Node         string  `json:"node"`
 	State        string  `json:"state"`
 	Activity     string  `json:"activity"`
+	WaitsForSlot bool    `json:"waits_for_slot"`
 	Hit          bool    `json:"hit"`
 	Attempt      int     `json:"attempt"`
 	PendingCount int     `json:"pending_count"`

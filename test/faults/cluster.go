@@ -11,10 +11,13 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"allstop/test/harness/ports"
 )
 
 type member struct {
 	Name, Role    string
+	Address       string
 	PID           int
 	Running       bool
 	DataDirectory string `json:"data_directory"`
@@ -48,13 +51,16 @@ type localCluster struct {
 }
 
 // startCluster also saves each member's disk, so that an old one always exists.
-func startCluster(ctx context.Context, binary, directory string, nodeCount int, freezer string) (*localCluster, error) {
+func startCluster(ctx context.Context, binary, directory string, nodeCount int, freezer string, holder *ports.Holder) (*localCluster, error) {
 	c := &localCluster{client: client{binary: binary, configPath: filepath.Join(directory, "client.json")}, directory: directory}
 	flags := []string{"--nodes", strconv.Itoa(nodeCount), "--controllers", strconv.Itoa(controllerCount), "--slots", "8", "--freezer", freezer}
 	c.memberSet = loopbackSet{client: c.client, directory: directory, flags: flags}
 	err := c.startMembers(ctx)
 	if err == nil {
 		c.members, err = c.listMembers(ctx)
+	}
+	for _, member := range c.members {
+		err = errors.Join(err, holder.HoldPort(member.Address))
 	}
 	if err = errors.Join(err, c.stopMembers()); err != nil {
 		return nil, err

@@ -97,6 +97,14 @@ func (l *lane) runBuild(ctx context.Context) error {
 	if l.cluster != nil {
 		params.TickFile = filepath.Join(l.directory, "ticks-"+params.Nonce)
 		defer os.Remove(params.TickFile)
+		questionDirectory := getQuestionDirectory(params.TickFile)
+		if err := os.Mkdir(questionDirectory, 0o755); err != nil {
+			return err
+		}
+		defer os.RemoveAll(questionDirectory)
+		answering, stopAnswering := context.WithCancel(ctx)
+		defer stopAnswering()
+		go answerNodeQuestions(answering, questionDirectory)
 	}
 	if l.network != nil {
 		params.SamplerCount = l.options.nodeCount
@@ -172,8 +180,7 @@ func (l *lane) submitBuild(ctx context.Context, params workload.Params) (submitt
 	return submitted, err
 }
 
-// readTicks parses lines of the form "THREAD TIME NODE START_TIME". An execution that a recovery repeats
-// has the earlier node, and is checked through the log line with its result.
+// readTicks parses lines of the form "THREAD TIME NODE START_TIME". Each execution has its own START_TIME.
 func readTicks(path string) []record.Ticks {
 	content, _ := os.ReadFile(path) // It is absent if no command has run.
 	var executions []record.Ticks

@@ -11,6 +11,7 @@ import (
 
 	"allstop/test/faults/record"
 	"allstop/test/faults/workload"
+	"allstop/test/harness/ports"
 	"allstop/test/harness/testnet"
 )
 
@@ -52,7 +53,9 @@ func recordTrial(ctx context.Context, options *options, directory string, index 
 	if !header.IsExternal {
 		freezer, clusterDirectory := []string{"auto", "signal"}[index%2], filepath.Join(directory, "cluster")
 		if options.networkKinds == nil {
-			t.cluster, err = startCluster(ctx, options.binary, clusterDirectory, options.nodeCount, freezer)
+			var holder ports.Holder
+			defer holder.ReleasePorts()
+			t.cluster, err = startCluster(ctx, options.binary, clusterDirectory, options.nodeCount, freezer, &holder)
 		} else {
 			t.network = testnet.New()
 			defer t.network.Close()

@@ -12,6 +12,7 @@ import (
 
 	"allstop/internal/base/removal"
 	"allstop/test/dapclient"
+	"allstop/test/harness/ports"
 )
 
 // Cluster is a local cluster that ends with its test.
@@ -44,7 +45,7 @@ func StartCluster(t testing.TB, nodeCount int, arguments ...string) *Cluster {
 		if t.Failed() {
 			c.logProblems()
 		}
-		c.endMembers()
+		c.StopMembers()
 		require.NoError(t, removal.RemoveTree(c.Directory))
 	})
 	c.StartMembers()
@@ -59,23 +60,19 @@ func newCluster(t testing.TB, parentDirectory string, nodeCount int, arguments .
 	}
 }
 
-// StartMembers starts the members that are down.
+// StartMembers starts the members that are down. No other cluster gets their ports until the test ends.
 func (c *Cluster) StartMembers() {
 	c.t.Helper()
 	RunAllstop(c.t, c.arguments...).RequireSuccess(c.t)
-}
-
-// StopMembers ends all members, and keeps their data and ports.
-func (c *Cluster) StopMembers() {
-	c.t.Helper()
-	members := c.ListMembers()
-	c.endMembers()
-	for _, member := range members {
-		holdAddress(c.t, member.Address)
+	var holder ports.Holder
+	c.t.Cleanup(holder.ReleasePorts)
+	for _, member := range c.ListMembers() {
+		require.NoError(c.t, holder.HoldPort(member.Address))
 	}
 }
 
-func (c *Cluster) endMembers() {
+// StopMembers ends all members and keeps their data.
+func (c *Cluster) StopMembers() {
 	c.t.Helper()
 	RunAllstop(c.t, "cluster", "down", "--directory", c.Directory).RequireSuccess(c.t)
 }

@@ -27,7 +27,7 @@ func BorrowCluster(t testing.TB) *Cluster {
 	t.Cleanup(func() {
 		if t.Failed() {
 			cluster.logProblems()
-			cluster.endMembers()
+			cluster.StopMembers()
 			return
 		}
 		listing := cluster.RunAllstop("ps", "--json").RequireSuccess(t)

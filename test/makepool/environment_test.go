@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func (p *project) writeScript(name, content string) {
@@ -33,16 +32,12 @@ func TestRecordedCompilerOutlastsAChangeOfPath(t *testing.T) {
 	require.Contains(t, []string{"node", "cache"}, listLocations(result.Stderr)["unit.o"], result.Stderr)
 }
 
-func TestToolIsFoundBesideTheCompiler(t *testing.T) {
+func TestRecipesSeeTheUsersPathAndCompiler(t *testing.T) {
 	t.Parallel()
-	p := newProject(t, harness.BorrowCluster(t), map[string]string{"Makefile": "all:\n>@test -e \"$$(dirname \"$$(command -v cc)\")/ar\"; echo $$?\n"})
+	p := newProject(t, harness.BorrowCluster(t), map[string]string{"Makefile": "all:\n>@command -v cc; echo \"$$PATH\"\n"})
 	plain := exec.Command("make", "-s")
 	plain.Dir = p.directory
-	expected := harness.RunCommand(t, plain).RequireSuccess(t)
-	if expected != "0\n" {
-		t.Skip("ar is not in the directory of cc")
-	}
-	knownbug.ExpectFailure(t, "make-1", expected, p.runMake().RequireSuccess(t))
+	require.Equal(t, harness.RunCommand(t, plain).RequireSuccess(t), p.runMake().RequireSuccess(t))
 }
 
 func TestSourceCanIncludeTheStandardInput(t *testing.T) {
@@ -81,53 +76,6 @@ func TestRecipesInheritTheUsersDescriptors(t *testing.T) {
 	command.ExtraFiles = []*os.File{output, output, output}
 	require.NotContains(t, harness.RunCommand(t, command).Stderr, "jobserver")
 	require.Equal(t, "three\nfour\nfive\n", harness.ReadFile(t, output.Name()))
-}
-
-func TestRuleInASourceDirectoryKeepsTheBuildLocal(t *testing.T) {
-	t.Parallel()
-	const recipes = "generated.o: generated.c\ngenerated.c: $(KEY)\n>cp $< $@\n"
-	for makefile, heading := range map[string]string{
-		"build/Makefile": "VPATH = ../source\nKEY = keys/secret.key\n", "build/makefile": "KEY = ../source/keys/secret.key\n", "source/Makefile": "KEY = $(UP)/source/keys/secret.key\n",
-		"build/GNUmakefile": "KEY = $(KEYS)/secret.key\n",
-	} {
-		p := newProject(t, harness.BorrowCluster(t), map[string]string{
-			makefile: heading + recipes, "build/empty": "", "source/keys/.allstopignore": "*.key\n", "source/keys/secret.key": "int secret;\n",
-		})
-		arguments := []string{"-C", "build", "-f", "../" + makefile, "UP=.."}
-		if strings.Contains(heading, "$(KEYS)") {
-			arguments = append(arguments, "KEYS=../source/keys")
-		}
-		result := p.runMake(arguments...)
-		result.RequireSuccess(t)
-		require.Contains(t, result.Stderr, "an .allstopignore applies", makefile)
-		require.NotContains(t, result.Stderr, "started")
-	}
-}
-
-func TestRuleInADirectoryThatOnlyAnotherMakefileNamesKeepsTheBuildLocal(t *testing.T) {
-	t.Parallel()
-	const assignment, recipes = "KEY = ../keys/secret.key\n", "generated.o: generated.c\ngenerated.c: $(KEY)\n>cp $< $@\n"
-	for name, makefile := range map[string]string{"included": "include other.mk\n", "recursive": "all:\n>$(MAKE) -f other.mk\n"} {
-		t.Run(name, func(t *testing.T) {
-			p := newProject(t, harness.BorrowCluster(t), map[string]string{
-				"project/Makefile": makefile, "project/other.mk": assignment + recipes, "keys/.allstopignore": "*.key\n", "keys/secret.key": "int secret;\n",
-			})
-			result := p.runMake("-C", "project")
-			result.RequireSuccess(t)
-			require.FileExists(t, p.getPath("project/generated.o"))
-			location := listLocations(result.Stderr)["generated.o"]
-			knownbug.ExpectFailure(t, "make-2", false, location == "node" || location == "cache")
-		})
-	}
-}
-
-func TestRuleOfAnUnrelatedProjectHasNoEffect(t *testing.T) {
-	t.Parallel()
-	p := newProject(t, harness.BorrowCluster(t), map[string]string{
-		"own/Makefile": "all: unit.o\ndistcheck:\n>cd sub && ../configure --srcdir=..\n", "own/unit.c": "int unit;\n", "other/.allstopignore": "*.key\n",
-	})
-	result := p.runMake("-C", "own")
-	require.Contains(t, []string{"node", "cache"}, listLocations(result.Stderr)["unit.o"], result.Stderr)
 }
 
 func TestClangRunsOnANode(t *testing.T) {

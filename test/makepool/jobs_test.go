@@ -36,9 +36,8 @@ func findMaxDepth(events string, opening, closing rune) (maxDepth int) {
 	return maxDepth
 }
 
-func TestOnlyCompilationsUseTheWidthOfThePool(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, 3, "--slots", "1")
+// takeAllSlots returns a build that occupies three nodes with one slot each.
+func takeAllSlots(t *testing.T, cluster *harness.Cluster) string {
 	blocker := cluster.SubmitProgram(`
 def take_slot():
     run_command(["sleep", "3600"])
@@ -48,6 +47,13 @@ def main():
 	harness.WaitUntil(t, "all slots are taken", func() bool {
 		return len(regexp.MustCompile(` [1-9]\d*/1 `).FindAllString(cluster.RunAllstop("nodes").Stdout, -1)) == 3
 	})
+	return blocker
+}
+
+func TestOnlyCompilationsUseTheWidthOfThePool(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, 3, "--slots", "1")
+	blocker := takeAllSlots(t, cluster)
 	p := newWideProject(t, cluster, "")
 	p.writeFile("events", "")
 	client, _ := p.startMake()

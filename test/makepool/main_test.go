@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -29,6 +30,9 @@ type project struct {
 // newProject writes files, in which "\n>" begins a recipe.
 func newProject(t *testing.T, cluster *harness.Cluster, files map[string]string) *project {
 	harness.SkipWithoutPrograms(t, "make", "cc")
+	if runtime.GOARCH != "amd64" {
+		t.Skip("only amd64 traces local commands")
+	}
 	p := &project{t, cluster, filepath.Join(harness.CreateSearchableDirectory(t), "my projèct")}
 	for name, content := range files {
 		p.writeFile(name, content)
@@ -70,6 +74,11 @@ func (p *project) startMake(arguments ...string) (command *exec.Cmd, build strin
 	command = p.newMakeCommand(arguments...)
 	command.Stdout, command.Stderr, command.SysProcAttr = log, log, &syscall.SysProcAttr{Setpgid: true}
 	require.NoError(p.t, command.Start())
+	p.t.Cleanup(func() {
+		if command.ProcessState == nil {
+			_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // The test has failed before its Wait.
+		}
+	})
 	harness.WaitUntil(p.t, "the build has started", func() bool {
 		build, _, _ = strings.Cut(regexp.MustCompile(`b-\d+: started`).FindString(p.readLog()), ":")
 		return build != ""

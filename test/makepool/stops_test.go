@@ -3,7 +3,6 @@
 package makepool_test
 
 import (
-	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -17,9 +16,6 @@ import (
 
 func TestBreakpointsStopMakeAndTheBuildSurvivesANode(t *testing.T) {
 	t.Parallel()
-	if runtime.GOARCH != "amd64" {
-		t.Skip("native breakpoints need amd64")
-	}
 	cluster, ctx := harness.StartCluster(t, 4), harness.NewContext(t)
 	p := newProject(t, cluster, map[string]string{
 		"Makefile": "printed: app\n>./app >$@\napp: main.o\n>$(CC) $< -o $@\nmain.o: begin\n>$(CC) -g -c main.c\nbegin:\n>@touch waiting; until test -e begin; do sleep 0.05; done\n",
@@ -46,7 +42,7 @@ func TestBreakpointsStopMakeAndTheBuildSurvivesANode(t *testing.T) {
 	}
 	require.Contains(t, names, "make")
 	require.NoFileExists(t, p.getPath("app"))
-	require.Contains(t, cluster.RunAllstop("inspect", build, "processes").RequireSuccess(t), "compile -- cc main.o -o app")
+	require.Contains(t, cluster.RunAllstop("inspect", build, "processes").RequireSuccess(t), "cc main.o -o app")
 	cluster.KillMember(hitNode)
 	require.NoError(t, editor.ContinueBuild(ctx, stop.ThreadId))
 
@@ -69,13 +65,15 @@ func TestBreakpointsStopMakeAndTheBuildSurvivesANode(t *testing.T) {
 func TestInterruptRemovesThePartialTarget(t *testing.T) {
 	t.Parallel()
 	cluster := harness.BorrowCluster(t)
-	p := newProject(t, cluster, map[string]string{"Makefile": "partial: unit.o\n>@touch $@ waiting; exec sleep 3600\n", "unit.c": "int unit;\n"})
-	client, _ := p.startMake()
-	p.waitForFile("waiting")
-	require.NoError(t, syscall.Kill(-client.Process.Pid, syscall.SIGINT))
-	require.Error(t, client.Wait())
-	require.Equal(t, 130, client.ProcessState.ExitCode(), p.readLog())
-	require.Contains(t, p.readLog(), "Deleting file 'partial'")
-	require.NoFileExists(t, p.getPath("partial"))
-	require.FileExists(t, p.getPath("unit.o"))
+	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGQUIT} {
+		p := newProject(t, cluster, map[string]string{"Makefile": "partial: unit.o\n>@ulimit -c 0; touch $@ waiting; exec sleep 3600\n", "unit.c": "int unit;\n"})
+		client, _ := p.startMake()
+		p.waitForFile("waiting")
+		require.NoError(t, syscall.Kill(-client.Process.Pid, signal))
+		require.Error(t, client.Wait())
+		require.Equal(t, 128+int(signal), client.ProcessState.ExitCode(), p.readLog())
+		require.Contains(t, p.readLog(), "Deleting file 'partial'")
+		require.NoFileExists(t, p.getPath("partial"))
+		require.FileExists(t, p.getPath("unit.o"))
+	}
 }

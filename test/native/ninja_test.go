@@ -68,3 +68,25 @@ def main():
     return run_command(["ls", "out"], inputs = outputs).stdout
 `))
 }
+
+// The kernel shows the tracer no signal before it kills such a process.
+func TestCoreFileAfterASeccompKillIsNoOutput(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "cc")
+	e2e.RequireResult(t, `"file\n"`, harness.StartCluster(t, 3, "--controllers", "1").RunProgram(`
+SOURCE = """
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+int main(void) {
+    struct sock_filter kill = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS);
+    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){1, &kill});
+}
+"""
+def main():
+    script = 'echo "$0" | cc -xc -o program - && mkdir out && cd out && touch file && ulimit -c $(ulimit -Hc) && ! ../program'
+    outputs = run_command(["sh", "-c", script, SOURCE], outputs = ["out"]).outputs
+    return run_command(["ls", "out"], inputs = outputs).stdout
+`))
+}

@@ -4,8 +4,10 @@ package native_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
+	"path/filepath"
 	"strconv"
 	"syscall"
 	"testing"
@@ -17,7 +19,7 @@ import (
 	"allstop/test/harness/e2e"
 )
 
-// crashSession is a build that has stopped at the first crash of the command of main.
+// crashSession is a build that has stopped at the first crash of a command on node.
 type crashSession struct {
 	cluster     *harness.Cluster
 	adapter     *dapclient.Client
@@ -34,23 +36,47 @@ func stopAtCrash(t *testing.T, script string) crashSession {
 	defer listener.Close()
 	script = fmt.Sprintf("is_first_run() { true </dev/tcp/127.0.0.1/%d; } 2>/dev/null\n%s", listener.Addr().(*net.TCPAddr).Port, script)
 	program := harness.WriteProgram(t, fmt.Sprintf("def main():\n    run_command([\"bash\", \"-c\", %s])\n", strconv.Quote(script)))
+	return launchUntilCrash(t, dapclient.Object{"program": program}, "main", func() {})
+}
+
+// launchUntilCrash returns at the stop for a crash of the thread threadName on a node.
+func launchUntilCrash(t *testing.T, arguments dapclient.Object, threadName string, causeCrash func()) crashSession {
+	t.Helper()
 	cluster, ctx := harness.StartCluster(t, 4, "--controllers", "1"), harness.NewContext(t)
 	adapter := cluster.StartAdapter()
-	require.NoError(t, adapter.BeginSession(ctx, "launch", dapclient.Object{"program": program}, func() error { return nil }))
+	require.NoError(t, adapter.BeginSession(ctx, "launch", arguments, func() error { return nil }))
+	causeCrash()
 	stop, err := adapter.WaitForStop(ctx)
 	require.NoError(t, err)
 	require.Equal(t, "exception", stop.Reason)
 	snapshot := harness.WaitForCompleteSnapshot(t, adapter)
-	return crashSession{cluster, adapter, snapshot.Build, e2e.FindThread(t, snapshot, "main").Node, stop.ThreadId}
+	return crashSession{cluster, adapter, snapshot.Build, e2e.FindThread(t, snapshot, threadName).Node, stop.ThreadId}
 }
 
-// finishBuild resumes the build without further stops at failures.
-func (s crashSession) finishBuild(t *testing.T) dapclient.Build {
+// resumeBuild turns off further stops at failures.
+func (s crashSession) resumeBuild(t *testing.T) {
 	t.Helper()
 	ctx := harness.NewContext(t)
 	require.NoError(t, s.adapter.CallAdapter(ctx, "setExceptionBreakpoints", dapclient.Object{"filters": []string{}}, nil))
 	require.NoError(t, s.adapter.ContinueBuild(ctx, s.threadID))
+}
+
+func (s crashSession) finishBuild(t *testing.T) dapclient.Build {
+	t.Helper()
+	s.resumeBuild(t)
 	return s.cluster.WaitForBuild(s.build)
+}
+
+// startDrain returns once the drain of the node waits.
+func (s crashSession) startDrain(t *testing.T) (waitForDrain func()) {
+	t.Helper()
+	drain := s.cluster.NewCommand("drain", s.node)
+	progress, err := drain.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, drain.Start())
+	_, err = progress.Read(make([]byte, 1)) // The drain says what it waits for.
+	require.NoError(t, err)
+	return func() { require.NoError(t, drain.Wait()) }
 }
 
 const intermittentCrashScript = "if is_first_run; then echo last words; kill -SEGV $$; fi"
@@ -58,14 +84,9 @@ const intermittentCrashScript = "if is_first_run; then echo last words; kill -SE
 func TestDrainKeepsTheVerdictOfACrashThatHasStoppedTheDebugger(t *testing.T) {
 	t.Parallel()
 	session := stopAtCrash(t, intermittentCrashScript)
-	drain := session.cluster.NewCommand("drain", session.node)
-	progress, err := drain.StderrPipe()
-	require.NoError(t, err)
-	require.NoError(t, drain.Start())
-	_, err = progress.Read(make([]byte, 1)) // The drain says what it waits for.
-	require.NoError(t, err)
+	waitForDrain := session.startDrain(t)
 	e2e.RequireFailure(t, session.finishBuild(t), "exit code 139", "last words")
-	require.NoError(t, drain.Wait())
+	waitForDrain()
 }
 
 func TestLostRunKeepsTheVerdictOfACrashThatHasStoppedTheDebugger(t *testing.T) {
@@ -97,5 +118,67 @@ func TestLostRunKeepsTheVerdictOfACrashThatHasStoppedTheDebugger(t *testing.T) {
 				e2e.RequireFailure(t, build, test.expectedTexts...)
 			}
 		})
+	}
+}
+
+// signalSleep sends signal to each process whose command line is `sleep duration`, and reports whether there was one.
+func signalSleep(t *testing.T, duration string, signal syscall.Signal) (isFound bool) {
+	paths, err := filepath.Glob("/proc/[0-9]*/cmdline")
+	require.NoError(t, err)
+	for _, path := range paths {
+		if pid, err := strconv.Atoi(filepath.Base(filepath.Dir(path))); err == nil && e2e.ReadFile(path) == "sleep\x00"+duration+"\x00" {
+			isFound = syscall.Kill(pid, signal) == nil || isFound
+		}
+	}
+	return isFound
+}
+
+func TestLostRunOfAnEdgeOrTestKeepsTheVerdictOfItsCrash(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "bash", "ctest")
+	// No file may decide whether a run crashes, since an edit of it rightly repeats the command. The signal that ends the sleep does.
+	const script = `#!/usr/bin/env bash
+test -d /allstop || exit $1
+sleep %s
+if test $? = 143; then echo last words; kill -SEGV $$; fi
+test -z "$2" || echo result >$2
+`
+	for _, test := range []struct{ name, program, repeat, expectedText string }{
+		// An edge that fails on a node runs on the client, where this one fails too.
+		{"edge", "build.ninja", "", "exited with code 3"},
+		{"test", "", "", "signal 11"},
+		{"repeated test", "", "until-fail:1", "signal 11"},
+	} {
+		for _, fault := range []string{"none", "drain", "death"} {
+			t.Run(test.name+"/"+fault, func(t *testing.T) {
+				t.Parallel()
+				duration := fmt.Sprint("600.", rand.Uint64())
+				directory := writeFiles(t, map[string]string{
+					"program": fmt.Sprintf(script, duration), ".allstopremote": "program", "CTestTestfile.cmake": "add_test(subject ./program 0)",
+					"build.ninja": "rule generate\n  command = ./program 3 $out\nbuild subject: generate\n",
+				})
+				require.NoError(t, os.Chmod(directory+"/program", 0o755))
+				arguments := dapclient.Object{"program": filepath.Join(directory, test.program)}
+				if test.repeat != "" {
+					arguments["repeat"] = test.repeat
+				}
+				session := launchUntilCrash(t, arguments, "subject", func() {
+					harness.WaitUntil(t, "the first run sleeps", func() bool { return signalSleep(t, duration, syscall.SIGTERM) })
+				})
+				switch fault {
+				case "drain":
+					defer session.startDrain(t)()
+				case "death":
+					session.cluster.KillMember(session.node)
+				}
+				session.resumeBuild(t)
+				harness.WaitUntil(t, "the build has ended", func() bool {
+					signalSleep(t, duration, syscall.SIGKILL)
+					return len(session.adapter.TakeEvents("terminated")) > 0
+				})
+				build := session.cluster.WaitForBuild(session.build)
+				e2e.RequireFailure(t, build, test.expectedText)
+			})
+		}
 	}
 }

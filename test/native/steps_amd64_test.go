@@ -112,3 +112,16 @@ func TestTerminalStepsNativeCodeOnNodesAndTheClient(t *testing.T) {
 		})
 	}
 }
+
+func TestTerminalNamesTheLineAfterAStepInAFileWithoutText(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "ctest")
+	// No log of Ninja records this compilation.
+	directory := writeParserProject(t)
+	runScript(t, directory, "c++ -g -pthread src/parser.cc -o parser; echo 'add_test(unit ./parser 1)' >CTestTestfile.cmake")
+	command := harness.BorrowCluster(t).NewCommand("debug", directory)
+	command.Stdin = strings.NewReader("break parse\nrun\nnext\nlist\n")
+	result := harness.RunCommand(t, command)
+	harness.RequireInOrder(t, result.Stdout, "src/parser.cc:7", "next", "src/parser.cc:9")
+	require.Regexp(t, `no text of \S*src/parser.cc is known`, result.Stderr)
+}

@@ -17,7 +17,6 @@ import (
 	"allstop/internal/base/wakeup"
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
-	"allstop/test/harness/knownbug"
 )
 
 // findProcess returns the pid of a process with commandLine, or 0.
@@ -70,5 +69,6 @@ set_tests_properties(pattern PROPERTIES FAIL_REGULAR_EXPRESSION FAILED)
 		hasRunAgain = nextPID != 0 && nextPID != pid
 		return hasRunAgain || wakeup.IsClosed(exited)
 	})
-	knownbug.AllowFailure(t, "priorities-1", true, hasRunAgain)
+	require.True(t, hasRunAgain)
+	p.nodes[0].waitForMetric("allstop_node_yield_reruns_total", 1)
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 // The default outlasts the keepalive of the connections, which takes 50 s.
@@ -113,9 +112,8 @@ func TestRefreshCompletesAStopOnceItsClientHasWoken(t *testing.T) {
 	harness.WaitUntil(t, "the stop is partial", func() bool { return !pool.Client.InspectBuild(build).Complete })
 	signalProcesses(t, pids, syscall.SIGCONT)
 	debugger.waitForOutput("The client of the build has confirmed the stop late")
-	isComplete := pool.Client.InspectBuild(build).Complete
+	require.False(t, pool.Client.InspectBuild(build).Complete, "the return of a member makes no revision")
 	pool.Client.WaitForCompleteStop(build)
-	knownbug.ExpectFailure(t, "groups-1", true, isComplete)
 }
 
 // runningClient is a build that waits for the file "open".

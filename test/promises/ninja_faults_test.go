@@ -91,3 +91,18 @@ func TestStoppedBuildDoesNotResumeWhenItsClientLosesThePool(t *testing.T) {
 	require.EqualError(t, running.Wait(), "exit status 130")
 	require.Equal(t, "first\n", harness.ReadFile(t, p.getPath("starts")))
 }
+
+// No local command is running, which would by itself keep the client from finishing alone.
+func TestStoppedRemoteEdgeDoesNotStartOnAClientThatLosesThePool(t *testing.T) {
+	t.Parallel()
+	const manifest = "rule local\n  command = touch $out && test -n \"$$(pwd)\"\nrule remote\n  command = ../tool\nbuild first: local\nbuild second: remote first\n"
+	const script = `printf '#!/bin/sh\ntouch started; exec sleep 600\n' > tool; chmod +x tool; echo tool > .allstopremote`
+	p := newNinjaProject(t, harness.StartCluster(t, 3, "--controllers", "1"), "checkout", manifest, script)
+	running := p.startBuild("out/first")
+	pauseWhen(t, p.cluster, running.build, func(snapshot dapclient.Snapshot) bool { return findThread(snapshot, "second").Activity == "command" })
+	p.cluster.KillMember(running.coordinator)
+	time.Sleep(40 * time.Second) // The client of a running build would have begun to finish alone.
+	harness.SignalProcess(t, running.Process, syscall.SIGINT)
+	require.EqualError(t, running.Wait(), "exit status 130")
+	require.NoFileExists(t, p.getPath("out/started"), "the writes of a command on a node are private")
+}

@@ -145,6 +145,7 @@ func BenchmarkDepartures(b *testing.B) {
 		{name: "SIGTERM every 2 s", interval: 2 * time.Second, groupSize: 1},
 		{name: "SIGKILL every 2 s", interval: 2 * time.Second, groupSize: 1, kills: true},
 		{name: "10% at once", interval: 5 * time.Second, groupSize: *departureNodeCount / 10},
+		{name: "10% drained at once", interval: 5 * time.Second, groupSize: *departureNodeCount / 10, drains: true},
 		{name: "drain during pauses", interval: 2 * time.Second, stopDuration: 8 * time.Second, groupSize: 1, drains: true},
 	} {
 		b.Run(test.name, func(b *testing.B) {

@@ -47,7 +47,7 @@ func (p handoverPool) isListed(node *harness.Daemon) bool {
 	return strings.Contains(p.Client.RunAllstop("nodes", "--json").RequireSuccess(p.t), `"`+node.Name+`"`)
 }
 
-// requireOnlyNodesChanged also requires that no thread of actual is on departed.
+// requireOnlyNodesChanged also requires that no thread of actual is on departed, and that each moved command waits to start again.
 func requireOnlyNodesChanged(t *testing.T, expected, actual dapclient.Snapshot, departed *harness.Daemon) {
 	t.Helper()
 	require.Greater(t, actual.Revision, expected.Revision)
@@ -55,7 +55,7 @@ func requireOnlyNodesChanged(t *testing.T, expected, actual dapclient.Snapshot, 
 	expected.Revision, expected.Threads = actual.Revision, slices.Clone(expected.Threads)
 	for index, thread := range actual.Threads {
 		if require.NotEqual(t, departed.Name, thread.Node); expected.Threads[index].Node == departed.Name {
-			expected.Threads[index].Node = thread.Node
+			expected.Threads[index].Node, expected.Threads[index].WaitsForSlot = thread.Node, expected.Threads[index].Activity == "command"
 		}
 	}
 	require.Equal(t, expected, actual)

@@ -12,20 +12,7 @@ import (
 func TestStormThatATreeWakesIsOneEpoch(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	t.Parallel()
-	// A busy host can use up the budget of one stop. A defect that always does so must not pass.
-	const maxBuildCount = 5
-	cluster := harness.StartCluster(t, 6)
-	for range maxBuildCount {
-		if countStopsOfATreeStorm(t, cluster) == 1 {
-			return
-		}
-	}
-	t.Fatalf("the storm has split in all %d builds", maxBuildCount)
-}
-
-// countStopsOfATreeStorm runs one build, and requires that its storm splits only for a cause that the first stop names, and loses no hit.
-func countStopsOfATreeStorm(t *testing.T, cluster *harness.Cluster) (stopCount int) {
-	s := e2e.LaunchProgram(t, cluster, `
+	s := e2e.LaunchProgram(t, harness.StartCluster(t, 6), `
 def run_worker():
     for child in receive_message():
         send_message(child[0], child[1])
@@ -40,17 +27,7 @@ def main():
 `, nil)
 	stopped := s.RequireStop()
 	require.Equal(t, "breakpoint", stopped.Reason)
-	hitCount := stopped.HitCount
-	if hitCount < 63 {
-		harness.RequireSplitCause(s.Context, t, s.Client, stopped, false)
-	}
-	for stopCount = 1; hitCount < 63; stopCount++ {
-		s.ResumeBuild(stopped.ThreadId)
-		stopped = s.RequireStop()
-		hitCount += stopped.HitCount
-	}
-	require.Equal(t, 63, hitCount)
-	return stopCount
+	require.Equal(t, 63, stopped.HitCount)
 }
 
 // The first hit is that of a thread that no message has woken, so no node waits for a marker. A late marker has the same effect.

@@ -101,7 +101,10 @@ func (c *comparison) runOnPool(directory string, arguments ...string) (statuses 
 }
 
 func (c *comparison) runCTest(directory string, arguments ...string) map[string]string {
-	output := harness.RunCommand(c.t, c.newCommand(directory, append([]string{"ctest", "--test-dir", "build"}, arguments...)...)).Stdout
+	return parseCTestStatuses(harness.RunCommand(c.t, c.newCommand(directory, append([]string{"ctest", "--test-dir", "build"}, arguments...)...)).Stdout)
+}
+
+func parseCTestStatuses(output string) map[string]string {
 	return parseStatuses(output, `Test +#\d+: (\S+) \.+[ *]*(\D+?) +(?:[^\n]*\n)??[^\n]*?[\d.]+ sec`, map[string]string{"Passed": "passed", "Skipped": "skipped"})
 }
 

@@ -59,6 +59,8 @@ func TestSystemCallMovesATestByItsNumberAndArguments(t *testing.T) {
 		`socket(AF_PACKET, SOCK_RAW, 0)`:                                              "opens a socket",
 		`syscall(SYS_setgid, 4321)`:                                                   "changes its gid",
 		`kill(1, 0)`:                                                                  "process 1",
+		`int group = getpgrp(); setpgid(0, 0); setpgid(0, group)`:                     "uses process",
+		`open("/dev/ptmx", O_RDONLY)`:                                                 "pseudo-terminal",
 		`shmctl(-1, IPC_STAT, 0)`:                                                     "System V",
 		`unshare(CLONE_NEWUSER)`:                                                      "namespace",
 		`syscall(1000)`:                                                               "unknown system call",
@@ -69,6 +71,7 @@ func TestSystemCallMovesATestByItsNumberAndArguments(t *testing.T) {
 		`ioctl(udp, FS_IOC_SETFLAGS, &flags)`:                                         "flags of a file",
 		`for (int n = 8; n < 10; n++) setrlimit(RLIMIT_NOFILE, &(struct rlimit){n, n})`:                                                        "hard resource limit",
 		`setrlimit(RLIMIT_NOFILE, &(struct rlimit){8, 8}); return setuid(getuid()) || kill(getpid(), 0)`:                                       staysOnNode,
+		`return open("/dev/ptmx", O_RDWR) < 0 || setpgid(0, 0) || setpgid(0, getpid())`:                                                        staysOnNode,
 		`return bind(local, &abstract, 15) || sendto(local, "", 0, 0, &abstract, 15)`:                                                          staysOnNode,
 		`address.sin_port = 0; return bind(udp, &address, size) || getsockname(udp, &address, &size) || sendmsg(udp, &messages[1].msg_hdr, 0)`: staysOnNode,
 	}
@@ -85,7 +88,7 @@ func TestSystemCallMovesATestByItsNumberAndArguments(t *testing.T) {
 	for _, pattern := range patterns {
 		require.Regexp(t, pattern, log)
 	}
-	harness.RequireInOrder(t, log, " 0 failed", "\n3 ran on nodes")
+	harness.RequireInOrder(t, log, " 0 failed", "\n4 ran on nodes")
 }
 
 func TestFirstFailureOfAFlakyTestStandsUnlessARetryRemains(t *testing.T) {

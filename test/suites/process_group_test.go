@@ -3,12 +3,12 @@
 package suites_test
 
 import (
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func TestCTestTestHasNoZombieInItsProcessGroup(t *testing.T) {
@@ -29,21 +29,27 @@ func TestCTestTestIsNotAProcessGroupLeader(t *testing.T) {
 		scriptTest{name: "timeout", script: "exec setsid sleep 1000", properties: "TIMEOUT 1"},
 		scriptTest{name: "signal", script: "trap '' TERM; kill 0"})
 	expected := map[string]string{"remote": "failed", "local": "failed", "timeout": "failed", "signal": "passed"}
-	statuses, log := c.runOnPool(directory)
-	require.Equal(t, expected, statuses, log)
-	require.Contains(t, log, "remote: it ran on node-")
+	// With a terminal, `kill 0` would reach Allstop, as it reaches ctest.
+	result := runWithoutTerminal(t, c.newTestCommand(directory))
+	require.Equal(t, expected, harness.DecodeJSON[summary](t, result.Stdout).getStatuses(), result.Stderr)
+	require.Contains(t, result.Stderr, "remote: it ran on node-")
 
-	result := harness.RunCommand(t, c.newCommand(directory, harness.GetBinary(), "test", "-C", "build", "--json"))
+	result = runWithoutTerminal(t, c.newLocalTestCommand(directory))
 	require.Equal(t, expected, harness.DecodeJSON[summary](t, result.Stdout).getStatuses(), result.Stderr)
 }
 
 func TestCTestTestCanReturnToItsProcessGroup(t *testing.T) {
 	harness.SkipWithoutPrograms(t, "cc")
-	const setupScript = `echo 'int main(void) { int group_id = getpgrp(); return setpgid(0, 0) || setpgid(0, group_id); }' | cc -include unistd.h -xc -o ../program -`
-	c := newComparison(t)
-	directory := c.createCMakeProject("", setupScript, scriptTest{name: "unit", script: "exec ../program"})
-	require.Equal(t, map[string]string{"unit": "passed"}, c.runCTest(directory))
-	statuses, log := c.runOnPool(directory)
-	require.Contains(t, []string{"passed", "failed"}, statuses["unit"], log)
-	knownbug.ExpectFailure(t, "recheck-5", "passed", statuses["unit"])
+	const setupScript = `echo 'int main(void) { int group_id = getpgrp(); return setpgid(0, 0) || setpgid(0, group_id) || getsid(group_id) != getsid(0); }' |
+		cc -include unistd.h -xc -o ../program -`
+	runWithAndWithoutPool(t, func(t *testing.T, c *comparison, newCommand func(string) *exec.Cmd) {
+		directory := c.createCMakeProject("", setupScript, scriptTest{name: "unit", script: "exec ../program"},
+			scriptTest{name: "inverted", script: "exec ../program", properties: "WILL_FAIL TRUE"})
+		expected := map[string]string{"unit": "passed", "inverted": "failed"}
+		require.Equal(t, expected, c.runCTest(directory))
+		for _, run := range []func(*testing.T, *exec.Cmd) harness.Result{runWithoutTerminal, runWithTerminal} {
+			result := run(t, newCommand(directory))
+			require.Equal(t, expected, harness.DecodeJSON[summary](t, result.Stdout).getStatuses(), result.Stderr)
+		}
+	})
 }

@@ -165,8 +165,10 @@ type RaftStatus struct {
 	TimeUnixMs int64 `protobuf:"varint,15,opt,name=time_unix_ms,json=timeUnixMs" json:"time_unix_ms,omitempty"`
 	// The index of the configuration in the snapshot on the member's disk.
 	SyncedConfigurationIndex uint64 `protobuf:"varint,16,opt,name=synced_configuration_index,json=syncedConfigurationIndex" json:"synced_configuration_index,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The member's --zone, or empty.
+	Zone          string `protobuf:"bytes,21,opt,name=zone" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftStatus) Reset() {
@@ -281,6 +283,13 @@ func (x *RaftStatus) GetSyncedConfigurationIndex() uint64 {
 		return x.SyncedConfigurationIndex
 	}
 	return 0
+}
+
+func (x *RaftStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type RaftConfiguration struct {
@@ -648,7 +657,7 @@ const file_allstop_v1_consensus_proto_rawDesc = "" +
 	"fence_term\x18\x02 \x01(\x04H\x00R\tfenceTerm\x120\n" +
 	"\x06sender\x18\x03 \x01(\v2\x16.allstop.v1.RaftMemberH\x00R\x06sender\x12\x18\n" +
 	"\x06backup\x18\x04 \x01(\fH\x00R\x06backupB\x06\n" +
-	"\x04kind\"\xdb\x03\n" +
+	"\x04kind\"\xef\x03\n" +
 	"\n" +
 	"RaftStatus\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\"\n" +
@@ -664,7 +673,8 @@ const file_allstop_v1_consensus_proto_rawDesc = "" +
 	"\x11has_earlier_state\x18\x14 \x01(\bR\x0fhasEarlierState\x12 \n" +
 	"\ftime_unix_ms\x18\x0f \x01(\x03R\n" +
 	"timeUnixMs\x12<\n" +
-	"\x1asynced_configuration_index\x18\x10 \x01(\x04R\x18syncedConfigurationIndex\"o\n" +
+	"\x1asynced_configuration_index\x18\x10 \x01(\x04R\x18syncedConfigurationIndex\x12\x12\n" +
+	"\x04zone\x18\x15 \x01(\tR\x04zone\"o\n" +
 	"\x11RaftConfiguration\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
 	"\amembers\x18\x02 \x03(\v2\x16.allstop.v1.RaftMemberR\amembers\x12\x12\n" +

@@ -662,10 +662,12 @@ type StepOrigin struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt uint32                 `protobuf:"varint,1,opt,name=attempt" json:"attempt,omitempty"`
 	// The depth of the call stack; 0 if the thread had not started.
-	Depth         uint32 `protobuf:"varint,2,opt,name=depth" json:"depth,omitempty"`
-	SiteCount     uint64 `protobuf:"varint,3,opt,name=site_count,json=siteCount" json:"site_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Depth     uint32 `protobuf:"varint,2,opt,name=depth" json:"depth,omitempty"`
+	SiteCount uint64 `protobuf:"varint,3,opt,name=site_count,json=siteCount" json:"site_count,omitempty"`
+	// As in ThreadImage. depth and site_count belong to that continuation.
+	ContinuationCount uint64 `protobuf:"varint,4,opt,name=continuation_count,json=continuationCount" json:"continuation_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StepOrigin) Reset() {
@@ -719,8 +721,15 @@ func (x *StepOrigin) GetSiteCount() uint64 {
 	return 0
 }
 
-// GateStatus answers a probe, and acknowledges each directive that carries breakpoints. It acknowledges one to run if
-// the node knows the directive's delay too roughly to set its clock.
+func (x *StepOrigin) GetContinuationCount() uint64 {
+	if x != nil {
+		return x.ContinuationCount
+	}
+	return 0
+}
+
+// GateStatus answers a probe, and acknowledges each directive that carries breakpoints, unless a node's report does so.
+// It acknowledges one to run if the node knows the directive's delay too roughly to set its clock.
 type GateStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence" json:"sequence,omitempty"`
@@ -991,7 +1000,7 @@ type Hit struct {
 	TimeUnixNs int64  `protobuf:"varint,7,opt,name=time_unix_ns,json=timeUnixNs" json:"time_unix_ns,omitempty"`
 	// Set if a recovered thread repeats a hit that no directive had consumed: the id that it had at first.
 	FirstId uint64 `protobuf:"varint,8,opt,name=first_id,json=firstId" json:"first_id,omitempty"`
-	// For a breakpoint in Starlark: a hash of the thread's attempt and execution point. A thread that is recovered from a log
+	// For a breakpoint in Starlark: a hash of the thread's attempt, continuation count and execution point. A thread that is recovered from a log
 	// without this hit has the same value when it gets there again.
 	PositionId uint64 `protobuf:"fixed64,9,opt,name=position_id,json=positionId" json:"position_id,omitempty"`
 	// Set if a thread of the thread's command has hit.
@@ -2563,13 +2572,14 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x06thread\x18\x02 \x01(\rR\x06thread\x12(\n" +
 	"\x04kind\x18\x03 \x01(\x0e2\x14.allstop.v1.StepKindR\x04kind\x12.\n" +
 	"\x06origin\x18\x04 \x01(\v2\x16.allstop.v1.StepOriginR\x06origin\x12-\n" +
-	"\x06native\x18\x05 \x01(\v2\x15.allstop.v1.NativeHitR\x06native\"[\n" +
+	"\x06native\x18\x05 \x01(\v2\x15.allstop.v1.NativeHitR\x06native\"\x8a\x01\n" +
 	"\n" +
 	"StepOrigin\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05depth\x18\x02 \x01(\rR\x05depth\x12\x1d\n" +
 	"\n" +
-	"site_count\x18\x03 \x01(\x04R\tsiteCount\"\xf9\x04\n" +
+	"site_count\x18\x03 \x01(\x04R\tsiteCount\x12-\n" +
+	"\x12continuation_count\x18\x04 \x01(\x04R\x11continuationCount\"\xf9\x04\n" +
 	"\n" +
 	"GateStatus\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12$\n" +

@@ -320,6 +320,11 @@ func (m *StepOrigin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ContinuationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContinuationCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.SiteCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SiteCount))
 		i--
@@ -2126,6 +2131,9 @@ func (m *StepOrigin) SizeVT() (n int) {
 	if m.SiteCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SiteCount))
 	}
+	if m.ContinuationCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContinuationCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3567,6 +3575,25 @@ func (m *StepOrigin) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SiteCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuationCount", wireType)
+			}
+			m.ContinuationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContinuationCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

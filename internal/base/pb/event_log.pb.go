@@ -394,6 +394,8 @@ type EventLogWriteAcknowledgement struct {
 	// The image that is being received, and how many of its bytes have arrived.
 	PartialNumber uint64 `protobuf:"varint,4,opt,name=partial_number,json=partialNumber" json:"partial_number,omitempty"`
 	PartialSize   uint64 `protobuf:"varint,5,opt,name=partial_size,json=partialSize" json:"partial_size,omitempty"`
+	// The entries of the write began beyond end_offset, and were dropped.
+	HasGap        bool `protobuf:"varint,6,opt,name=has_gap,json=hasGap" json:"has_gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,6 +463,13 @@ func (x *EventLogWriteAcknowledgement) GetPartialSize() uint64 {
 		return x.PartialSize
 	}
 	return 0
+}
+
+func (x *EventLogWriteAcknowledgement) GetHasGap() bool {
+	if x != nil {
+		return x.HasGap
+	}
+	return false
 }
 
 // EventLogSeal makes a copy immutable and reads a range of its content: its image, followed by
@@ -650,14 +659,15 @@ const file_allstop_v1_event_log_proto_rawDesc = "" +
 	"\twriter_id\x18\x02 \x01(\x06R\bwriterId\x12/\n" +
 	"\x05image\x18\x03 \x01(\v2\x19.allstop.v1.EventLogImageR\x05image\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\xc7\x01\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\xe0\x01\n" +
 	"\x1cEventLogWriteAcknowledgement\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x02 \x01(\x04R\tendOffset\x12!\n" +
 	"\fimage_number\x18\x03 \x01(\x04R\vimageNumber\x12%\n" +
 	"\x0epartial_number\x18\x04 \x01(\x04R\rpartialNumber\x12!\n" +
-	"\fpartial_size\x18\x05 \x01(\x04R\vpartialSize\"\x92\x01\n" +
+	"\fpartial_size\x18\x05 \x01(\x04R\vpartialSize\x12\x17\n" +
+	"\ahas_gap\x18\x06 \x01(\bR\x06hasGap\"\x92\x01\n" +
 	"\fEventLogSeal\x125\n" +
 	"\aaddress\x18\x01 \x01(\v2\x1b.allstop.v1.EventLogAddressR\aaddress\x12\x1f\n" +
 	"\vrecovery_id\x18\x02 \x01(\x06R\n" +

@@ -373,6 +373,16 @@ func (m *EventLogWriteAcknowledgement) MarshalToSizedBufferVT(dAtA []byte) (int,
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasGap {
+		i--
+		if m.HasGap {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.PartialSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartialSize))
 		i--
@@ -705,6 +715,9 @@ func (m *EventLogWriteAcknowledgement) SizeVT() (n int) {
 	}
 	if m.PartialSize != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartialSize))
+	}
+	if m.HasGap {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1558,6 +1571,26 @@ func (m *EventLogWriteAcknowledgement) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasGap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasGap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -60,6 +60,8 @@ type PoolCommand struct {
 	IsRestore bool `protobuf:"varint,40,opt,name=is_restore,json=isRestore" json:"is_restore,omitempty"`
 	// With remove_node: the node has been declared dead, so no drain can move the shards that still name it.
 	IsNodeDead bool `protobuf:"varint,32,opt,name=is_node_dead,json=isNodeDead" json:"is_node_dead,omitempty"`
+	// With register_node: the command fails if it adds a router to the one zone that has all others.
+	ChecksRouterZone bool `protobuf:"varint,33,opt,name=checks_router_zone,json=checksRouterZone" json:"checks_router_zone,omitempty"`
 	// Kept if the command succeeds. The state machine sets its build.
 	AuditRecord *AuditRecord `protobuf:"bytes,14,opt,name=audit_record,json=auditRecord" json:"audit_record,omitempty"`
 	// Absent if a late or repeated command is harmless, or has a precondition of its own.
@@ -307,6 +309,13 @@ func (x *PoolCommand) GetIsRestore() bool {
 func (x *PoolCommand) GetIsNodeDead() bool {
 	if x != nil {
 		return x.IsNodeDead
+	}
+	return false
+}
+
+func (x *PoolCommand) GetChecksRouterZone() bool {
+	if x != nil {
+		return x.ChecksRouterZone
 	}
 	return false
 }
@@ -1128,7 +1137,7 @@ var File_allstop_v1_pool_state_proto protoreflect.FileDescriptor
 const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/pool_state.proto\x12\n" +
-	"allstop.v1\x1a\x19allstop/v1/handover.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\x1a\x16allstop/v1/quota.proto\"\xce\v\n" +
+	"allstop.v1\x1a\x19allstop/v1/handover.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\x1a\x16allstop/v1/quota.proto\"\xfc\v\n" +
 	"\vPoolCommand\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12=\n" +
@@ -1163,7 +1172,8 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\n" +
 	"is_restore\x18( \x01(\bR\tisRestore\x12 \n" +
 	"\fis_node_dead\x18  \x01(\bR\n" +
-	"isNodeDead\x12:\n" +
+	"isNodeDead\x12,\n" +
+	"\x12checks_router_zone\x18! \x01(\bR\x10checksRouterZone\x12:\n" +
 	"\faudit_record\x18\x0e \x01(\v2\x17.allstop.v1.AuditRecordR\vauditRecord\x124\n" +
 	"\arequest\x18\x11 \x01(\v2\x1a.allstop.v1.StampedRequestR\arequestB\x06\n" +
 	"\x04kind\" \n" +

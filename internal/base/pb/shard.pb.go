@@ -741,8 +741,8 @@ type ThreadImage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Info  *ThreadInfo            `protobuf:"bytes,1,opt,name=info" json:"info,omitempty"`
 	Entry *Entry                 `protobuf:"bytes,2,opt,name=entry" json:"entry,omitempty"`
-	// Set once a continue_as has replaced entry.
-	HasContinued bool `protobuf:"varint,25,opt,name=has_continued,json=hasContinued" json:"has_continued,omitempty"`
+	// The number of calls of continue_as that have replaced entry.
+	ContinuationCount uint64 `protobuf:"varint,25,opt,name=continuation_count,json=continuationCount" json:"continuation_count,omitempty"`
 	// If set, the thread fails with this error instead of running.
 	StartError string `protobuf:"bytes,3,opt,name=start_error,json=startError" json:"start_error,omitempty"`
 	// The debugger step that completes at the thread's first statement.
@@ -846,11 +846,11 @@ func (x *ThreadImage) GetEntry() *Entry {
 	return nil
 }
 
-func (x *ThreadImage) GetHasContinued() bool {
+func (x *ThreadImage) GetContinuationCount() uint64 {
 	if x != nil {
-		return x.HasContinued
+		return x.ContinuationCount
 	}
-	return false
+	return 0
 }
 
 func (x *ThreadImage) GetStartError() string {
@@ -2934,11 +2934,11 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"endClockNs\"8\n" +
 	"\x06Credit\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\rR\breceiver\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\x9b\x10\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xa5\x10\n" +
 	"\vThreadImage\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12'\n" +
-	"\x05entry\x18\x02 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12#\n" +
-	"\rhas_continued\x18\x19 \x01(\bR\fhasContinued\x12\x1f\n" +
+	"\x05entry\x18\x02 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12-\n" +
+	"\x12continuation_count\x18\x19 \x01(\x04R\x11continuationCount\x12\x1f\n" +
 	"\vstart_error\x18\x03 \x01(\tR\n" +
 	"startError\x12\"\n" +
 	"\rentry_step_id\x18\x04 \x01(\x04R\ventryStepId\x12!\n" +

@@ -683,13 +683,8 @@ func (m *ThreadImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc8
 	}
-	if m.HasContinued {
-		i--
-		if m.HasContinued {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.ContinuationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContinuationCount))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -3071,8 +3066,8 @@ func (m *ThreadImage) SizeVT() (n int) {
 	if m.LastLineSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastLineSequence))
 	}
-	if m.HasContinued {
-		n += 3
+	if m.ContinuationCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ContinuationCount))
 	}
 	if m.ClientCallCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClientCallCount))
@@ -5632,9 +5627,9 @@ func (m *ThreadImage) UnmarshalVT(dAtA []byte) error {
 			}
 		case 25:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasContinued", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuationCount", wireType)
 			}
-			var v int
+			m.ContinuationCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5644,12 +5639,11 @@ func (m *ThreadImage) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.ContinuationCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HasContinued = bool(v != 0)
 		case 41:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClientCallCount", wireType)

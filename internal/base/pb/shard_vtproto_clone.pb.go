@@ -197,7 +197,7 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 	r := new(ThreadImage)
 	r.Info = m.Info.CloneVT()
 	r.Entry = m.Entry.CloneVT()
-	r.HasContinued = m.HasContinued
+	r.ContinuationCount = m.ContinuationCount
 	r.StartError = m.StartError
 	r.EntryStepId = m.EntryStepId
 	r.RetriesLeft = m.RetriesLeft
@@ -823,7 +823,7 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 	if this.LastLineSequence != that.LastLineSequence {
 		return false
 	}
-	if this.HasContinued != that.HasContinued {
+	if this.ContinuationCount != that.ContinuationCount {
 		return false
 	}
 	if this.ClientCallCount != that.ClientCallCount {

@@ -772,7 +772,9 @@ type TestOptions struct {
 	// Directories that are on another file system of the client than the build directory, whereas a node has only one.
 	SeparateFileSystems []string `protobuf:"bytes,14,rep,name=separate_file_systems,json=separateFileSystems" json:"separate_file_systems,omitempty"`
 	// As in command.Process.
-	ExpectsCrash  bool `protobuf:"varint,40,opt,name=expects_crash,json=expectsCrash" json:"expects_crash,omitempty"`
+	ExpectsCrash bool `protobuf:"varint,40,opt,name=expects_crash,json=expectsCrash" json:"expects_crash,omitempty"`
+	// Set if an earlier run has failed after a yield, which this one must not repeat.
+	KeepsSlots    bool `protobuf:"varint,15,opt,name=keeps_slots,json=keepsSlots" json:"keeps_slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -894,6 +896,13 @@ func (x *TestOptions) GetSeparateFileSystems() []string {
 func (x *TestOptions) GetExpectsCrash() bool {
 	if x != nil {
 		return x.ExpectsCrash
+	}
+	return false
+}
+
+func (x *TestOptions) GetKeepsSlots() bool {
+	if x != nil {
+		return x.KeepsSlots
 	}
 	return false
 }
@@ -1044,9 +1053,6 @@ type FileQuery struct {
 	LostArtifact *ArtifactRef `protobuf:"bytes,5,opt,name=lost_artifact,json=lostArtifact" json:"lost_artifact,omitempty"`
 	// The newest Invalidations.count that the node knows.
 	InvalidationCount uint32 `protobuf:"varint,6,opt,name=invalidation_count,json=invalidationCount" json:"invalidation_count,omitempty"`
-	// From the last FileAnswerBatch that the node has received.
-	LogId     uint64 `protobuf:"fixed64,7,opt,name=log_id,json=logId" json:"log_id,omitempty"`
-	LogLength uint32 `protobuf:"varint,8,opt,name=log_length,json=logLength" json:"log_length,omitempty"`
 	// Set if no cache may keep the answer, as for the content of a declared input, which other commands are unlikely to need.
 	IsPrivate bool `protobuf:"varint,9,opt,name=is_private,json=isPrivate" json:"is_private,omitempty"`
 	// If set, the query is private, and asks only for FileAnswer.matches_module.
@@ -1126,20 +1132,6 @@ func (x *FileQuery) GetLostArtifact() *ArtifactRef {
 func (x *FileQuery) GetInvalidationCount() uint32 {
 	if x != nil {
 		return x.InvalidationCount
-	}
-	return 0
-}
-
-func (x *FileQuery) GetLogId() uint64 {
-	if x != nil {
-		return x.LogId
-	}
-	return 0
-}
-
-func (x *FileQuery) GetLogLength() uint32 {
-	if x != nil {
-		return x.LogLength
 	}
 	return 0
 }
@@ -1508,8 +1500,6 @@ type FileAnswerBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Compressed FileAnswers: the logged ones that the node lacks, and last the one to its query.
 	Answers       [][]byte `protobuf:"bytes,1,rep,name=answers" json:"answers,omitempty"`
-	LogId         uint64   `protobuf:"fixed64,2,opt,name=log_id,json=logId" json:"log_id,omitempty"`
-	LogLength     uint32   `protobuf:"varint,3,opt,name=log_length,json=logLength" json:"log_length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1551,20 +1541,6 @@ func (x *FileAnswerBatch) GetAnswers() [][]byte {
 	return nil
 }
 
-func (x *FileAnswerBatch) GetLogId() uint64 {
-	if x != nil {
-		return x.LogId
-	}
-	return 0
-}
-
-func (x *FileAnswerBatch) GetLogLength() uint32 {
-	if x != nil {
-		return x.LogLength
-	}
-	return 0
-}
-
 // FileReport says what one run of a command has used and changed.
 type FileReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1587,8 +1563,10 @@ type FileReport struct {
 	HasLeftProcesses bool   `protobuf:"varint,31,opt,name=has_left_processes,json=hasLeftProcesses" json:"has_left_processes,omitempty"`
 	// Set if a compilation without a prefix map has written a root into its object code, so that no other checkout can use the result.
 	NeedsPrefixMap bool `protobuf:"varint,45,opt,name=needs_prefix_map,json=needsPrefixMap" json:"needs_prefix_map,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set if the command has exited with 0 after a yield of its CPU slots. The node itself repeats one that has failed.
+	HasYielded    bool `protobuf:"varint,32,opt,name=has_yielded,json=hasYielded" json:"has_yielded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileReport) Reset() {
@@ -1694,6 +1672,13 @@ func (x *FileReport) GetHasLeftProcesses() bool {
 func (x *FileReport) GetNeedsPrefixMap() bool {
 	if x != nil {
 		return x.NeedsPrefixMap
+	}
+	return false
+}
+
+func (x *FileReport) GetHasYielded() bool {
+	if x != nil {
+		return x.HasYielded
 	}
 	return false
 }
@@ -1922,7 +1907,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x16has_client_descriptors\x185 \x01(\bR\x14hasClientDescriptors\x12:\n" +
 	"\ftest_options\x18\x1e \x01(\v2\x17.allstop.v1.TestOptionsR\vtestOptions\x120\n" +
 	"\afilters\x18\v \x03(\v2\x16.allstop.v1.NameFilterR\afilters\x12-\n" +
-	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"\x84\x04\n" +
+	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"\xa5\x04\n" +
 	"\vTestOptions\x12.\n" +
 	"\x13has_private_network\x18\x01 \x01(\bR\x11hasPrivateNetwork\x12\x17\n" +
 	"\auser_id\x18\v \x01(\rR\x06userId\x12\x19\n" +
@@ -1940,7 +1925,9 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\thost_name\x18\n" +
 	" \x01(\fR\bhostName\x122\n" +
 	"\x15separate_file_systems\x18\x0e \x03(\tR\x13separateFileSystems\x12#\n" +
-	"\rexpects_crash\x18( \x01(\bR\fexpectsCrash\"\x85\x01\n" +
+	"\rexpects_crash\x18( \x01(\bR\fexpectsCrash\x12\x1f\n" +
+	"\vkeeps_slots\x18\x0f \x01(\bR\n" +
+	"keepsSlots\"\x85\x01\n" +
 	"\tTestQuery\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x04R\x05runId\x12!\n" +
 	"\fexecution_id\x18\x02 \x01(\x06R\vexecutionId\x12\x1b\n" +
@@ -1950,22 +1937,19 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"TestAnswer\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12/\n" +
 	"\x13private_environment\x18\x02 \x03(\tR\x12privateEnvironment\x12)\n" +
-	"\x10tool_environment\x18\x03 \x03(\tR\x0ftoolEnvironment\"\xf4\x03\n" +
+	"\x10tool_environment\x18\x03 \x03(\tR\x0ftoolEnvironment\"\xca\x03\n" +
 	"\tFileQuery\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.allstop.v1.FileQueryKindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12%\n" +
 	"\x0eremaining_path\x18\x03 \x01(\tR\rremainingPath\x12\x17\n" +
 	"\afact_id\x18\x04 \x01(\rR\x06factId\x12<\n" +
 	"\rlost_artifact\x18\x05 \x01(\v2\x17.allstop.v1.ArtifactRefR\flostArtifact\x12-\n" +
-	"\x12invalidation_count\x18\x06 \x01(\rR\x11invalidationCount\x12\x15\n" +
-	"\x06log_id\x18\a \x01(\x06R\x05logId\x12\x1d\n" +
-	"\n" +
-	"log_length\x18\b \x01(\rR\tlogLength\x12\x1d\n" +
+	"\x12invalidation_count\x18\x06 \x01(\rR\x11invalidationCount\x12\x1d\n" +
 	"\n" +
 	"is_private\x18\t \x01(\bR\tisPrivate\x12F\n" +
 	"\x10source_candidate\x18\f \x01(\v2\x1b.allstop.v1.SourceCandidateR\x0fsourceCandidate\x12)\n" +
 	"\x04test\x18\x14 \x01(\v2\x15.allstop.v1.TestQueryR\x04test\x12/\n" +
-	"\x06status\x18\x15 \x01(\v2\x17.allstop.v1.StatusQueryR\x06status\"\xaf\x01\n" +
+	"\x06status\x18\x15 \x01(\v2\x17.allstop.v1.StatusQueryR\x06statusJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xaf\x01\n" +
 	"\vStatusQuery\x12#\n" +
 	"\rlists_entries\x18\x01 \x01(\bR\flistsEntries\x12\x19\n" +
 	"\bis_first\x18\x02 \x01(\bR\aisFirst\x12%\n" +
@@ -1994,12 +1978,9 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x12invalidation_count\x18\x03 \x01(\rR\x11invalidationCount\x12%\n" +
 	"\x0ematches_module\x18\x06 \x01(\bR\rmatchesModule\x12*\n" +
 	"\x04test\x18\x14 \x01(\v2\x16.allstop.v1.TestAnswerR\x04test\x122\n" +
-	"\bstatuses\x18\x15 \x03(\v2\x16.allstop.v1.FileStatusR\bstatuses\"a\n" +
+	"\bstatuses\x18\x15 \x03(\v2\x16.allstop.v1.FileStatusR\bstatuses\"7\n" +
 	"\x0fFileAnswerBatch\x12\x18\n" +
-	"\aanswers\x18\x01 \x03(\fR\aanswers\x12\x15\n" +
-	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12\x1d\n" +
-	"\n" +
-	"log_length\x18\x03 \x01(\rR\tlogLength\"\xaf\x03\n" +
+	"\aanswers\x18\x01 \x03(\fR\aanswersJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xd0\x03\n" +
 	"\n" +
 	"FileReport\x12'\n" +
 	"\x0ffallback_reason\x18\x01 \x01(\tR\x0efallbackReason\x12\x1b\n" +
@@ -2014,7 +1995,9 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\vstdout_size\x18\x1e \x01(\rR\n" +
 	"stdoutSize\x12,\n" +
 	"\x12has_left_processes\x18\x1f \x01(\bR\x10hasLeftProcesses\x12(\n" +
-	"\x10needs_prefix_map\x18- \x01(\bR\x0eneedsPrefixMap\"\x99\x01\n" +
+	"\x10needs_prefix_map\x18- \x01(\bR\x0eneedsPrefixMap\x12\x1f\n" +
+	"\vhas_yielded\x18  \x01(\bR\n" +
+	"hasYielded\"\x99\x01\n" +
 	"\tFileState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12,\n" +

@@ -591,6 +591,16 @@ func (m *TestOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.KeepsSlots {
+		i--
+		if m.KeepsSlots {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.SeparateFileSystems) > 0 {
 		for iNdEx := len(m.SeparateFileSystems) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.SeparateFileSystems[iNdEx])
@@ -862,17 +872,6 @@ func (m *FileQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x48
-	}
-	if m.LogLength != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogLength))
-		i--
-		dAtA[i] = 0x40
-	}
-	if m.LogId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LogId))
-		i--
-		dAtA[i] = 0x39
 	}
 	if m.InvalidationCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InvalidationCount))
@@ -1246,17 +1245,6 @@ func (m *FileAnswerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LogLength != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogLength))
-		i--
-		dAtA[i] = 0x18
-	}
-	if m.LogId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LogId))
-		i--
-		dAtA[i] = 0x11
-	}
 	if len(m.Answers) > 0 {
 		for iNdEx := len(m.Answers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Answers[iNdEx])
@@ -1310,6 +1298,18 @@ func (m *FileReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xe8
+	}
+	if m.HasYielded {
+		i--
+		if m.HasYielded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.HasLeftProcesses {
 		i--
@@ -1834,6 +1834,9 @@ func (m *TestOptions) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.KeepsSlots {
+		n += 2
+	}
 	if m.ExpectsCrash {
 		n += 3
 	}
@@ -1916,12 +1919,6 @@ func (m *FileQuery) SizeVT() (n int) {
 	}
 	if m.InvalidationCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InvalidationCount))
-	}
-	if m.LogId != 0 {
-		n += 9
-	}
-	if m.LogLength != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogLength))
 	}
 	if m.IsPrivate {
 		n += 2
@@ -2074,12 +2071,6 @@ func (m *FileAnswerBatch) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.LogId != 0 {
-		n += 9
-	}
-	if m.LogLength != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogLength))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2134,6 +2125,9 @@ func (m *FileReport) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StdoutSize))
 	}
 	if m.HasLeftProcesses {
+		n += 3
+	}
+	if m.HasYielded {
 		n += 3
 	}
 	if m.NeedsPrefixMap {
@@ -3881,6 +3875,26 @@ func (m *TestOptions) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SeparateFileSystems = append(m.SeparateFileSystems, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsSlots", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsSlots = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpectsCrash", wireType)
@@ -4384,35 +4398,6 @@ func (m *FileQuery) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InvalidationCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LogId", wireType)
-			}
-			m.LogId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LogLength", wireType)
-			}
-			m.LogLength = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LogLength |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5370,35 +5355,6 @@ func (m *FileAnswerBatch) UnmarshalVT(dAtA []byte) error {
 			m.Answers = append(m.Answers, make([]byte, postIndex-iNdEx))
 			copy(m.Answers[len(m.Answers)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 2:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LogId", wireType)
-			}
-			m.LogId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LogLength", wireType)
-			}
-			m.LogLength = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LogLength |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5811,6 +5767,26 @@ func (m *FileReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLeftProcesses = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasYielded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasYielded = bool(v != 0)
 		case 45:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NeedsPrefixMap", wireType)

@@ -12,3 +12,5 @@ func NewAttributes() *syscall.SysProcAttr { return nil }
 
 // SendSignal fails.
 func SendSignal(int, syscall.Signal) error { return errors.ErrUnsupported }
+
+func continueProcess(int) {}

@@ -10,3 +10,6 @@ func NewAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid:
 
 // SendSignal signals every process in the group of leader.
 func SendSignal(leader int, signal syscall.Signal) error { return syscall.Kill(-leader, signal) }
+
+// continueProcess resumes the child pid if job control has stopped it.
+func continueProcess(pid int) { _ = syscall.Kill(pid, syscall.SIGCONT) } // A child exists until it is reaped.

@@ -196,7 +196,7 @@ func (a *analysis) resolvePath(name string) string {
 
 // resolveSearchPath takes an element of a variable such as PATH.
 func (c *Classifier) resolveSearchPath(name string) string {
-	return ninja.ResolvePath(c.directory, name)
+	return resolveProgramPath(c.directory, name)
 }
 
 // addArguments also adds the absolute form of those that may be paths relative to another directory than the command's.

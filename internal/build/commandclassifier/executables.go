@@ -34,7 +34,7 @@ type executable struct {
 // findExecutable returns nil if program does not exist.
 func (a *analysis) findExecutable(program string) *executable {
 	if strings.Contains(program, "/") {
-		program = a.resolvePath(program)
+		program = resolveProgramPath(a.workingDirectory, program)
 	}
 	if known, found := a.executables.Load(program); found {
 		return known.(*executable)
@@ -44,7 +44,7 @@ func (a *analysis) findExecutable(program string) *executable {
 		candidates = []string{program}
 	}
 	for _, directory := range filepath.SplitList(a.variables["PATH"]) {
-		candidates = append(candidates, path.Join(a.resolvePath(directory), path.Base(program)))
+		candidates = append(candidates, resolveProgramPath(a.workingDirectory, cmp.Or(directory, ".")+"/"+path.Base(program)))
 	}
 	var replacedCache *executable
 	for _, candidate := range candidates {
@@ -62,6 +62,22 @@ func (a *analysis) findExecutable(program string) *executable {
 		}
 	}
 	return nil
+}
+
+// resolveProgramPath returns the absolute form of name. Like the kernel, and unlike resolvePath, it follows the links before each "..".
+func resolveProgramPath(directory, name string) string {
+	if !path.IsAbs(name) {
+		name = directory + "/" + name
+	}
+	index := strings.LastIndex(name+"/", "/../")
+	if index < 0 {
+		return path.Clean(name)
+	}
+	prefix, suffix := name[:index+len("/..")], name[index+len("/.."):]
+	if parent, err := filepath.EvalSymlinks(prefix); err == nil {
+		return path.Join(parent, suffix)
+	}
+	return name
 }
 
 // deterministicDefault matches the line in which GNU ar and ranlib describe their option D, if that is the default.

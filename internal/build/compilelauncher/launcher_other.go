@@ -9,9 +9,3 @@ func RunCompiler([]string) int {
 	_, _ = os.Stderr.WriteString("allstop compile runs on Linux only\n")
 	return 2
 }
-
-// IsPeerSameUser refuses every peer.
-func IsPeerSameUser(int) bool { return false }
-
-// ReadUmask returns 0.
-func ReadUmask() uint32 { return 0 }

@@ -2,6 +2,7 @@ package outputdownload
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path"
@@ -93,14 +94,14 @@ func (p *installationPlan) restoreInodes(x *transaction, staged StagedChanges) e
 		if backupPath == "" || change.installed == nil {
 			continue
 		}
-		if err := p.restoreInode(change, backupPath); err != nil && !change.isChangedByOthers() {
+		if err := p.restoreInode(change, backupPath, x.backups.area); err != nil && !change.isChangedByOthers() {
 			return fmt.Errorf("%w: %w", ErrPartlyInstalled, err)
 		}
 	}
 	return nil
 }
 
-func (p *installationPlan) restoreInode(change *stagedChange, backupPath string) error {
+func (p *installationPlan) restoreInode(change *stagedChange, backupPath string, area *StagingArea) error {
 	if original := p.used.GetFact(change.OriginalPath); original.GetKind() != change.Kind || original.Text != change.Text {
 		return nil
 	} else if change.Kind == pb.FileKind_FILE_KIND_REGULAR && string(original.Proof) != string(change.Proof) {
@@ -114,7 +115,17 @@ func (p *installationPlan) restoreInode(change *stagedChange, backupPath string)
 	}
 	restored := *change
 	restored.stagingPath = backupPath
-	return restored.installEntry()
+	return change.replaceInstalledEntry(area, restored.installEntry)
+}
+
+// replaceInstalledEntry calls replace, which moves another inode to c.Path. It undoes that if a process has opened the output for writing meanwhile.
+func (c *stagedChange) replaceInstalledEntry(area *StagingArea, replace func() error) error {
+	x := &transaction{backups: preservedFiles{area: area}, allowsReaders: true}
+	err := x.finishTransaction(x.displaceEntry(c.Path, c.installed, replace))
+	if errors.Is(err, errChanged) && !errors.Is(err, ErrPartlyInstalled) {
+		return nil
+	}
+	return err
 }
 
 // isChangedByOthers reports whether another process has written, replaced or removed the output since its installation.

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"allstop/internal/base/pb"
 )
 
 // installRenamedFile installs a run that has renamed a to b, and calls handleInstalled before it restores the inodes.
@@ -47,4 +49,37 @@ func TestOutputThatIsOpenForWritingKeepsItsInstalledInode(t *testing.T) {
 	_, err := file.WriteString("B")
 	require.NoError(t, err)
 	require.Equal(t, []string{"b=AB"}, listFiles(t, f.root))
+}
+
+func TestOutputThatIsOpenedJustBeforeTheRenameKeepsItsInstalledInode(t *testing.T) {
+	f := newInstallationFixture(t, "printf A >output; printf A >original")
+	change := &stagedChange{FileFact: &pb.FileFact{Path: filepath.Join(f.root, "output")}}
+	var err error
+	change.installed, err = os.Lstat(change.Path)
+	require.NoError(t, err)
+	var file *os.File
+	require.NoError(t, change.replaceInstalledEntry(f.area, func() error {
+		file, err = os.OpenFile(change.Path, os.O_WRONLY|os.O_APPEND, 0)
+		require.NoError(t, err)
+		return os.Rename(filepath.Join(f.root, "original"), change.Path)
+	}))
+	defer file.Close()
+	_, err = file.WriteString("B")
+	require.NoError(t, err)
+	require.Equal(t, []string{"output=AB"}, listFiles(t, f.root))
+}
+
+func TestOutputThatIsOpenForReadingGetsItsOriginalInode(t *testing.T) {
+	var reader *os.File
+	f := installRenamedFile(t, func(f *installationFixture) {
+		var err error
+		reader, err = os.Open(filepath.Join(f.root, "b"))
+		require.NoError(t, err)
+	})
+	defer reader.Close()
+	installed, err := reader.Stat()
+	require.NoError(t, err)
+	restored, err := os.Stat(filepath.Join(f.root, "b"))
+	require.NoError(t, err)
+	require.False(t, os.SameFile(installed, restored))
 }

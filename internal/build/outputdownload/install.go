@@ -89,9 +89,9 @@ func readStatus(filePath string) (fs.FileInfo, error) {
 	return info, err
 }
 
-func newChangedError(filePath string) error {
-	return fmt.Errorf("%s has changed on this machine meanwhile", filePath)
-}
+var errChanged = errors.New("has changed on this machine meanwhile")
+
+func newChangedError(filePath string) error { return fmt.Errorf("%s %w", filePath, errChanged) }
 
 func (p *installationPlan) addChange(change *stagedChange) (err error) {
 	var info fs.FileInfo

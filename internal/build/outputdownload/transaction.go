@@ -47,6 +47,8 @@ type transaction struct {
 	undoSteps []func() error
 	// displacedInodes maps the paths of replaced and removed files to their backups, if those are hard links.
 	displacedInodes map[string]string
+	// allowsReaders is set if each replacement has the content of the file that it displaces.
+	allowsReaders bool
 }
 
 // finishTransaction undoes the changes unless cause is nil, and returns cause.
@@ -135,7 +137,7 @@ func (x *transaction) displaceEntry(filePath string, info fs.FileInfo, displace 
 	if backup, err := os.Lstat(backupPath); err != nil || !os.SameFile(backup, info) {
 		return err
 	}
-	if checkExclusiveUse(backupPath, info) != nil {
+	if x.isInUse(backupPath, info) {
 		return newChangedError(filePath)
 	}
 	// A write to the backup would also change a file with another link.
@@ -146,6 +148,14 @@ func (x *transaction) displaceEntry(filePath string, info fs.FileInfo, displace 
 		x.displacedInodes[filePath] = backupPath
 	}
 	return checkUnmodified(filePath, backupPath, info)
+}
+
+// isInUse reports whether a process would be affected by the displacement of the file at filePath, which has info.
+func (x *transaction) isInUse(filePath string, info fs.FileInfo) bool {
+	if x.allowsReaders {
+		return info.Mode().IsRegular() && isOpenForWriting(filePath)
+	}
+	return checkExclusiveUse(filePath, info) != nil
 }
 
 // checkUnmodified fails unless currentPath is the file that had info at filePath. It ignores the change time, which a hard link advances.

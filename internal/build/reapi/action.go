@@ -19,6 +19,9 @@ const (
 	maxNameSize   = 255
 )
 
+// maxLinkTargetSize is the limit of symlink(2).
+const maxLinkTargetSize = 4095
+
 // action is a valid repb.Action whose blobs all existed when it was loaded.
 type action struct {
 	*repb.Action
@@ -140,8 +143,8 @@ func checkDirectory(d digest, directory *repb.Directory) error {
 		}
 	}
 	for _, link := range directory.Symlinks {
-		if link.Target == "" || strings.Contains(link.Target, "\x00") {
-			return newInvalidArgument("the link %q of directory %v has the target %.300q, expected a path", link.Name, d, link.Target)
+		if link.Target == "" || len(link.Target) > maxLinkTargetSize || strings.Contains(link.Target, "\x00") {
+			return newInvalidArgument("the link %q of directory %v has the target %.300q, expected a path of at most %d bytes", link.Name, d, link.Target, maxLinkTargetSize)
 		}
 	}
 	return nil

@@ -104,6 +104,7 @@ func TestInvalidActionsAreRefused(t *testing.T) {
 		"long name":                      {root: withFiles(strings.Repeat("a", 256))},
 		"link and directory of one name": {root: &repb.Directory{Symlinks: withLink.Symlinks, Directories: []*repb.DirectoryNode{{Name: "link", Digest: empty}}}},
 		"link without a target":          {root: &repb.Directory{Symlinks: []*repb.SymlinkNode{{Name: "link"}}}},
+		"long link target":               {root: &repb.Directory{Symlinks: []*repb.SymlinkNode{{Name: "link", Target: strings.Repeat("a", 4096)}}}},
 		"malformed digest":               {root: &repb.Directory{Files: []*repb.FileNode{{Name: "a", Digest: &repb.Digest{Hash: "../a"}}}}},
 		"content as a directory":         {root: &repb.Directory{Directories: []*repb.DirectoryNode{{Name: "a", Digest: content}}}},
 		"exponential tree":               {root: nestDirectories(70, "a", "b")},

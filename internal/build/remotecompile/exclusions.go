@@ -82,9 +82,7 @@ func listCommandWords(plan *ninjabuild.Plan, addedVariables map[string]string) u
 			isListed[node.Path] = true
 		}
 		for _, name := range []string{"command", "rspfile_content"} {
-			for _, word := range commandclassifier.SplitResponseFile(edge.GetVariable(name)) {
-				addWord(strings.Trim(word, ";&|()<>"))
-			}
+			commandclassifier.VisitScriptWords(edge.GetVariable(name), plan.Environment, addWord)
 		}
 	}
 	// A dyndep file can add any edge to the plan.

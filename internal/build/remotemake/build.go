@@ -1,18 +1,15 @@
 // Package remotemake runs GNU Make as one build, with its compilations and links on the pool.
 //
-// Make itself is a command on the client, so a stop freezes it. Scripts in its PATH pass each call of a compiler to a launcher, which
-// offers it to this package. A call that the pool cannot serve runs in the launcher's process. journal/make.md has the reasons.
+// Make itself is a traced command on the client, so a stop freezes it. A process that executes a compiler sleeps while the pool does its
+// work, and continues as that compiler if the pool cannot. journal/make.md has the reasons.
 package remotemake
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"runtime"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -21,7 +18,6 @@ import (
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/keyvalue"
 	"allstop/internal/base/pb"
-	"allstop/internal/build/compilelauncher"
 	"allstop/internal/build/ninjabuild"
 	"allstop/internal/build/poolsession"
 	"allstop/internal/build/projectroots"
@@ -31,8 +27,8 @@ import (
 	"allstop/internal/language/interpreter"
 )
 
-// exclusionReason explains why no file of a project with rules reaches the pool.
-const exclusionReason = "an .allstopignore applies, and Make does not record which files derive from excluded ones"
+// BuildVariable is set for the processes of a build.
+const BuildVariable = "ALLSTOP_IN_MAKE"
 
 // Result describes a build that has started on the pool.
 type Result struct {
@@ -45,11 +41,12 @@ type Result struct {
 type build struct {
 	*poolsession.Session
 	// ctx is that of the whole build.
-	ctx         context.Context
-	roots       []string
-	umask       uint32
-	exclusions  *exclusion.Tracker
-	classifiers classifierSet
+	ctx          context.Context
+	roots        []string
+	exclusions   *exclusion.Tracker
+	rules        *ruleFinder
+	announceOnce sync.Once
+	classifiers  classifierSet
 	// jobserver is nil if the user has chosen the number of jobs.
 	jobserver                            *jobserver
 	remoteCount, cachedCount, localCount atomic.Int64
@@ -63,18 +60,12 @@ func RunMake(ctx context.Context, config poolsession.Config, argv []string, invo
 		return nil, err
 	}
 	defer stopForwarding()
-	b := &build{ctx: ctx, umask: compilelauncher.ReadUmask()}
+	b := &build{ctx: ctx}
 	directory, err := filetree.ResolveRealPath(invocation.Directory)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ninjabuild.ErrUnavailable, err)
 	}
-	makefiles := readMakefiles(directory, invocation.Makefiles)
-	for _, argument := range argv[1:] {
-		if strings.Contains(argument, "=") {
-			makefiles.addText(directory, argument)
-		}
-	}
-	if b.roots, err = projectroots.FindRoots(directory, makefiles.sourceDirectories, nil); err != nil {
+	if b.roots, err = projectroots.FindRoots(directory, findSourceDirectories(directory, invocation.Makefiles, argv[1:]), nil); err != nil {
 		return nil, err
 	}
 	if b.classifiers.patterns, err = projectroots.ReadPatterns(b.roots); err != nil {
@@ -82,21 +73,17 @@ func RunMake(ctx context.Context, config poolsession.Config, argv []string, invo
 	}
 	b.exclusions = exclusion.NewTracker(directory, "build.ninja")
 	defer b.exclusions.Close()
-	if userfiles.ReadRules(b.exclusions, b.roots, userfiles.JobConfig{Directory: directory, Arguments: makefiles.words}); b.exclusions.HasExclusions() {
+	userfiles.ReadRules(b.exclusions, b.roots)
+	if b.rules = newRuleFinder(b.exclusions, b.roots); b.exclusions.HasExclusions() {
 		return nil, fmt.Errorf("%w: %s", ninjabuild.ErrUnavailable, exclusionReason)
 	}
-	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: "@allstop-make-" + rand.Text()})
-	if err != nil {
-		return nil, err
-	}
-	defer listener.Close()
 	if !invocation.HasJobCount {
 		if b.jobserver, err = newJobserver(runtime.GOMAXPROCS(0)); err != nil {
 			return nil, err
 		}
 		defer b.jobserver.Close()
 	}
-	process, err := b.describeProcess(argv, listener.Addr().String())
+	process, err := b.describeProcess(argv)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ninjabuild.ErrUnavailable, err)
 	}
@@ -107,40 +94,38 @@ func RunMake(ctx context.Context, config poolsession.Config, argv []string, invo
 	}); err != nil {
 		return nil, err
 	}
-	return b.runBuild(process, argv, listener)
+	return b.runBuild(process, argv)
 }
 
-func (b *build) describeProcess(argv []string, address string) (process command.Process, err error) {
-	searchPath := compilelauncher.RemoveScriptDirectories(os.Getenv("PATH"))
-	scriptDirectory, err := createLauncherScripts(searchPath)
-	if err != nil {
-		return process, err
-	}
-	process.Argv, process.IsConsole = argv, true
-	process.Env = keyvalue.SetEntries(os.Environ(), "PATH="+scriptDirectory+":"+searchPath, compilelauncher.SocketVariable+"="+address)
+func (b *build) describeProcess(argv []string) (process command.Process, err error) {
+	process.Argv, process.IsConsole, process.Env = argv, true, keyvalue.SetEntries(os.Environ(), BuildVariable+"=1")
 	if b.jobserver != nil {
 		process.Env = keyvalue.SetEntries(process.Env, "MAKEFLAGS="+b.jobserver.addFlags(os.Getenv("MAKEFLAGS")))
 	}
+	b.rules.ignoreVariables(process.Env)
 	process.WorkPath, err = os.Getwd()
 	return process, err
 }
 
+// announceLocalReason prints the first result of rules.getLocalReason.
+func (b *build) announceLocalReason() {
+	b.announceOnce.Do(func() {
+		b.PrintNotice(b.ctx, "allstop: %s. The rest of the build runs on this machine.", b.rules.getLocalReason())
+	})
+}
+
 // runBuild ends the build.
-func (b *build) runBuild(process command.Process, argv []string, listener *net.UnixListener) (*Result, error) {
-	var server sync.WaitGroup
-	// After an interrupt, the launchers that it has not ended run their compilers, because Make waits for them.
-	serverCtx, stopServer := context.WithCancel(b.ctx)
-	server.Go(func() { b.serveLaunchers(serverCtx, listener) })
+func (b *build) runBuild(process command.Process, argv []string) (*Result, error) {
+	server := newCallServer(b)
+	process.ProgramObserver = server
 	exit, err := b.runMakeThread(process, argv)
-	listener.Close()
-	stopServer()
-	server.Wait()
+	server.abandonCalls()
 	result := &Result{Exit: exit, RemoteCount: int(b.remoteCount.Load()), CachedCount: int(b.cachedCount.Load()), LocalCount: int(b.localCount.Load())}
 	var outcome *poolsession.BuildOutcome
 	if err == nil {
 		outcome = &poolsession.BuildOutcome{Result: map[string]int{"commands": result.RemoteCount + result.CachedCount + result.LocalCount, "cached": result.CachedCount}}
 	}
-	err = errors.Join(err, b.EndBuild(b.ctx, outcome))
+	err = errors.Join(err, b.EndBuild(b.ctx, outcome), b.rules.Close())
 	result.Status = b.Status
 	return result, err
 }

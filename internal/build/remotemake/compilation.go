@@ -13,10 +13,10 @@ import (
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/keyvalue"
 	"allstop/internal/build/commandclassifier"
-	"allstop/internal/build/compilelauncher"
 	"allstop/internal/build/poolsession"
 	"allstop/internal/build/remotecompile"
 	"allstop/internal/client/userfiles"
+	"allstop/internal/exec/command"
 	"allstop/internal/language/interpreter/value"
 	"allstop/internal/language/ninja"
 
@@ -25,7 +25,7 @@ import (
 
 var (
 	plainWordPattern = regexp.MustCompile(`^[\w./+,:=@%-]+$`)
-	// descriptorPattern matches an argument that may name a descriptor of the launcher, which a node lacks.
+	// descriptorPattern matches an argument that may name a descriptor of the calling process, which a node lacks.
 	descriptorPattern = regexp.MustCompile(`(^|[,=@]|^-o|^-MF)(-$|/dev/(std|fd/|tty)|/proc/)|^-(f)?lto=jobserver`)
 )
 
@@ -40,7 +40,7 @@ func quoteWord(word string) string {
 type compilation struct {
 	*poolsession.Task
 	build   *build
-	request compilelauncher.Request
+	request compilerCall
 	// output is the name of the thread.
 	output    string
 	command   commandclassifier.Command
@@ -74,16 +74,17 @@ func findOutput(arguments []string) string {
 }
 
 // newCompilation returns why the request must run on this machine instead, if that is known before a run.
-func (b *build) newCompilation(request compilelauncher.Request, outputPath string) (c *compilation, localReason string) {
+func (b *build) newCompilation(request compilerCall, outputPath string) (c *compilation, localReason string) {
 	switch {
-	case request.Umask != b.umask:
+	case b.rules.getLocalReason() != "":
+		b.announceLocalReason()
+		return nil, b.rules.getLocalReason()
+	case request.HasOtherUmask:
 		return nil, "its umask differs from Make's"
 	case !slices.ContainsFunc(b.roots, func(root string) bool { return filetree.IsWithin(outputPath, root) }):
 		return nil, "its output is outside the project"
 	case slices.ContainsFunc(request.Argv, descriptorPattern.MatchString):
 		return nil, "it uses one of its descriptors"
-	case b.exclusions.HasRules():
-		return nil, exclusionReason
 	}
 	classifier, err := b.classifiers.getClassifier(request.Directory, request.Env)
 	if err != nil {
@@ -108,8 +109,8 @@ func (b *build) formatOutput(outputPath string) string {
 	return relativePath
 }
 
-// runOnPool installs the outputs of a successful run, or else returns why the launcher must run the compiler. CloseTask must follow.
-func (c *compilation) runOnPool(ctx context.Context) (response compilelauncher.Response, localReason string, err error) {
+// runOnPool installs the outputs of a successful run, or else returns why the compiler must run on this machine. CloseTask must follow.
+func (c *compilation) runOnPool(ctx context.Context) (response command.ProgramOutput, localReason string, err error) {
 	argv := []string{"/bin/sh", "-c", c.command.Text}
 	c.Task = c.build.NewTask(c.output, func() (starlark.Tuple, int) { return listVariables(c.output, c.request.Argv, c.request.Directory) })
 	run := &poolsession.NodeRun{
@@ -149,7 +150,7 @@ func (c *compilation) describeFiles() userfiles.JobConfig {
 }
 
 // runAndInstall is one attempt.
-func (c *compilation) runAndInstall(ctx context.Context, run *poolsession.NodeRun) (response compilelauncher.Response, err error) {
+func (c *compilation) runAndInstall(ctx context.Context, run *poolsession.NodeRun) (response command.ProgramOutput, err error) {
 	// Make has waited for all inputs.
 	proceed := func(context.Context) error { return nil }
 	call, verification, err := run.RunAndVerify(ctx, proceed)
@@ -181,7 +182,7 @@ func (c *compilation) runAndInstall(ctx context.Context, run *poolsession.NodeRu
 		c.ExplainRun(ctx, "it ran on %s, because %s", call.Node, cmp.Or(c.command.UncachedReason, call.GetText("reason")))
 	}
 	stdoutSize := min(verification.StdoutSize, len(run.LastOutput))
-	return compilelauncher.Response{Stdout: string(run.LastOutput[:stdoutSize]), Stderr: string(run.LastOutput[stdoutSize:])}, nil
+	return command.ProgramOutput{Stdout: run.LastOutput[:stdoutSize], Stderr: run.LastOutput[stdoutSize:]}, nil
 }
 
 // listVariables returns the arguments of run_recipe in threads.star.

@@ -2,85 +2,135 @@ package remotemake
 
 import (
 	"context"
-	"io"
-	"net"
+	"os"
+	"path"
 	"sync"
-	"time"
+	"sync/atomic"
 
+	"allstop/internal/build/commandclassifier"
 	"allstop/internal/build/compilelauncher"
+	"allstop/internal/exec/command"
 	"allstop/internal/language/ninja"
 )
 
-// serveLaunchers returns once listener has closed and all its calls have ended. The end of ctx abandons them.
-func (b *build) serveLaunchers(ctx context.Context, listener *net.UnixListener) {
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	// After an error, launchers must not wait in the backlog.
-	defer listener.Close()
-	for {
-		connection, err := listener.AcceptUnix()
-		if err != nil {
-			return
-		}
-		calls.Go(func() { b.serveLauncher(ctx, connection) })
+// compilerCall is an execution of a compiler.
+type compilerCall struct {
+	Directory     string
+	HasOtherUmask bool
+	Argv, Env     []string
+}
+
+// callServer offers each execution of a compiler or of the launcher to the pool. It implements command.ProgramObserver.
+type callServer struct {
+	*ruleFinder
+	build      *build
+	ownProgram os.FileInfo
+	// After the end of ctx, as by an interrupt, the compilers run on this machine, because Make waits for them.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// callLock is held for reading during each call.
+	callLock sync.RWMutex
+	// hasExecution is set once Make itself has been observed.
+	hasExecution atomic.Bool
+	notices      sync.WaitGroup
+}
+
+func newCallServer(b *build) *callServer {
+	s := &callServer{ruleFinder: b.rules, build: b}
+	s.ownProgram, _ = os.Stat("/proc/self/exe") // os.SameFile accepts nil.
+	s.ctx, s.cancel = context.WithCancel(b.ctx)
+	return s
+}
+
+// abandonCalls returns once no output can be installed any more.
+func (s *callServer) abandonCalls() {
+	s.cancel()
+	s.notices.Wait()
+	s.callLock.Lock()
+	defer s.callLock.Unlock()
+}
+
+// HandleUnobservable implements command.ProgramObserver. If Make itself is not traced, no call will give the notice.
+func (s *callServer) HandleUnobservable(cause error) {
+	if s.recordLoss(cause); !s.hasExecution.Load() {
+		s.notices.Go(s.build.announceLocalReason)
 	}
 }
 
-// serveLauncher closes connection without a response if the launcher must run the compiler.
-func (b *build) serveLauncher(ctx context.Context, connection *net.UnixConn) {
-	defer connection.Close()
+// HandleExecution implements command.ProgramObserver.
+func (s *callServer) HandleExecution(execution command.Execution) (handling command.ProgramHandling) {
+	s.hasExecution.Store(true)
+	program, _ := os.Stat(execution.Executable) // The process may have been killed.
+	launched := compilelauncher.FindCompilerArguments(execution.Argv)
+	isLauncher := launched != nil && os.SameFile(program, s.ownProgram)
+	switch {
+	case isLauncher:
+		handling.Tracing, execution.Argv = command.TraceNoCalls, launched
+	case s.isMake(execution, program):
+		handling.Tracing = command.TracePaths
+	default:
+		handling.Tracing = s.SelectForkTracing(execution.Argv)
+	}
+	handling.Task = s.newCommandTask(execution)
+	if isLauncher || commandclassifier.IsCompilerName(path.Base(execution.Argv[0])) {
+		handling.Substitute = func(ctx context.Context, process command.SleepingProcess) {
+			defer process.Wake(nil)
+			if isLauncher || isProgramOf(execution, process.ProgramPath) {
+				s.serveCall(ctx, compilerCall{execution.Directory, process.HasOtherUmask, execution.Argv, execution.Env}, process.Wake)
+			}
+		}
+	}
+	return handling
+}
+
+// isProgramOf reports whether the command line of execution leads a shell, as on a node, to programPath.
+func isProgramOf(execution command.Execution, programPath string) bool {
+	if name := execution.Argv[0]; name != path.Base(name) {
+		return name == programPath
+	}
+	for _, directory := range (&command.Process{Env: execution.Env}).ListSearchPath() {
+		candidate := ninja.ResolvePath(execution.Directory, path.Join(directory, execution.Argv[0]))
+		if info, err := os.Stat(candidate); err == nil && info.Mode().IsRegular() && info.Mode()&0o111 != 0 {
+			return candidate == ninja.ResolvePath(execution.Directory, programPath)
+		}
+	}
+	return false
+}
+
+// serveCall takes a ctx that ends with the calling process, and its command.SleepingProcess.Wake.
+func (s *callServer) serveCall(ctx context.Context, call compilerCall, wake func(*command.ProgramOutput)) {
+	s.callLock.RLock()
+	defer s.callLock.RUnlock()
+	output := findOutput(call.Argv[1:])
+	if output == "" || s.ctx.Err() != nil {
+		return
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// The connection stays open until no output can be installed any more, because its end starts the compiler.
-	defer context.AfterFunc(ctx, func() { _ = connection.SetDeadline(time.Now()) })() // It may have closed.
-	isSameUser := false
-	if raw, err := connection.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { isSameUser = compilelauncher.IsPeerSameUser(int(descriptor)) }) // An error refuses the peer.
-	}
-	if !isSameUser {
-		return
-	}
-	request, err := compilelauncher.ReadRequest(connection)
-	if err != nil {
-		return
-	}
-	go func() {
-		// This ends when the launcher is killed.
-		_, _ = io.Copy(io.Discard, connection)
-		cancel()
-	}()
-	b.serveRequest(ctx, request, connection)
-}
-
-func (b *build) serveRequest(ctx context.Context, request compilelauncher.Request, connection *net.UnixConn) {
-	output := findOutput(request.Argv[1:])
-	if output == "" {
-		return
-	}
-	outputPath := ninja.ResolvePath(request.Directory, output)
-	var response compilelauncher.Response
-	c, localReason := b.newCompilation(request, outputPath)
+	defer context.AfterFunc(s.ctx, cancel)()
+	b, outputPath := s.build, ninja.ResolvePath(call.Directory, output)
+	c, localReason := b.newCompilation(call, outputPath)
 	if localReason == "" {
 		defer func() {
-			// After an interrupt CloseTask waits for Make, which waits for the launcher.
-			connection.Close()
+			// After an interrupt CloseTask waits for Make, which waits for the process.
+			wake(nil)
 			c.CloseTask(b.ctx)
 		}()
 		hasLentToken := b.jobserver != nil && b.jobserver.lendToken(b.Capacity.GetJobCount())
-		var err error
-		if response, localReason, err = c.runOnPool(ctx); err != nil {
+		response, reason, err := c.runOnPool(ctx)
+		if localReason = reason; err != nil {
 			localReason = err.Error()
 		}
 		if hasLentToken {
 			b.jobserver.reclaimToken(ctx)
+		}
+		if localReason == "" {
+			wake(&response)
 		}
 	}
 	if localReason != "" && ctx.Err() == nil {
 		if b.localCount.Add(1); b.Config.Explains {
 			b.PrintNotice(ctx, "allstop explain: %s: it runs on this machine, because %s", b.formatOutput(outputPath), localReason)
 		}
-	}
-	if localReason == "" {
-		_ = compilelauncher.WriteResponse(connection, response) // The launcher has been killed.
 	}
 }

@@ -2,9 +2,11 @@ package remotesuite
 
 import (
 	"cmp"
+	"os"
 	"path"
 	"slices"
 
+	"allstop/internal/build/commandclassifier"
 	"allstop/internal/build/projectroots"
 	"allstop/internal/build/testsuite"
 	"allstop/internal/client"
@@ -17,7 +19,7 @@ func readExclusions(suite *testsuite.Suite, workspaces, environment []string) (*
 	directories := map[string]bool{}
 	jobs := []userfiles.JobConfig{{Directory: suite.Directory, Env: slices.DeleteFunc(slices.Clone(environment), isUserDirectoryVariable)}}
 	for _, test := range suite.Tests {
-		jobs = append(jobs, userfiles.JobConfig{Directory: test.Directory, Arguments: test.Argv, Env: test.Env})
+		jobs = append(jobs, userfiles.JobConfig{Directory: test.Directory, Arguments: listTestWords(test), Env: test.Env})
 		if directories[path.Dir(cmp.Or(test.File, "."))] = false; test.LocalReason == "" {
 			directories[test.Directory] = false
 		}
@@ -32,6 +34,13 @@ func readExclusions(suite *testsuite.Suite, workspaces, environment []string) (*
 	tracker := exclusion.NewTracker(suite.Directory, "build.ninja")
 	userfiles.ReadRules(tracker, roots, jobs...)
 	return tracker, roots, nil
+}
+
+// listTestWords returns the arguments of test, and the words of those that may be scripts.
+func listTestWords(test *testsuite.Test) []string {
+	words, environment := slices.Clone(test.Argv), test.ApplyEnvironment(os.Environ())
+	commandclassifier.VisitCommandWords(test.Argv, environment, func(word string) { words = append(words, word) })
+	return words
 }
 
 // TrackLocalSuite records a run of suite without a pool as one local command, which lasts until the call of endSuite.

@@ -249,6 +249,9 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 	switch {
 	case !verification.UsedNetwork && r.executor.runs.getNetworkUser(attempts.FileConfig.TestOptions.RunId) != nil:
 		return nil, poolsession.NewFallbackError(lostRunReason)
+	case status == testsuite.StatusFailed && verification.HasYielded && !verification.UsedNetwork:
+		attempts.FileConfig.TestOptions.KeepsSlots = true
+		return nil, attempts.RestartRuns("it failed after it had yielded its CPU slots")
 	case r.repetition != nil && status == testsuite.StatusSkipped && !run.IsConclusive:
 		return nil, poolsession.NewFallbackError("it skipped itself on %s", call.Node)
 	case isConfirmation || status != testsuite.StatusPassed && !run.IsConclusive:

@@ -65,6 +65,7 @@ func (e *LocalExecutor) RunRepetition(ctx context.Context, test *Test, repetitio
 func (t *Test) NewLocalProcess() command.Process {
 	return command.Process{
 		Argv: t.Argv, Env: t.ApplyEnvironment(os.Environ()), WorkPath: t.Directory, SplitsOutput: t.SplitsOutput, Convention: t.Convention, ExpectsCrash: t.ExpectsFailure,
+		SharesTerminal: t.SharesTerminal,
 	}
 }
 

@@ -74,6 +74,8 @@ type Test struct {
 	SplitsOutput bool
 	// Convention selects the process group of the test, and the signals that end it.
 	Convention pb.ProcessConvention
+	// SharesTerminal is as in command.Process. Only Suite.ShareTerminal sets it.
+	SharesTerminal bool
 	// HasDependents is set if a later test may rely on the processes that this one leaves.
 	HasDependents bool
 

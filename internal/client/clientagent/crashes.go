@@ -2,6 +2,7 @@ package clientagent
 
 import (
 	"context"
+	"errors"
 	"os"
 
 	"allstop/internal/base/pb"
@@ -24,6 +25,10 @@ func (a *Agent) observeCrashes(call *Call, local *localCommand, process *command
 	handleHit := a.gate.newHitHandler(func() uint32 { return a.calls.getSubject(local).Thread })
 	local.isCrashShown.Store(call.followsShownCrash)
 	process.RecordsCrashes, process.ExpectsCrash = os.Getenv(traceVariable) != "0", process.ExpectsCrash || call.followsShownCrash
+	if !process.RecordsCrashes && process.ProgramObserver != nil {
+		process.ProgramObserver.HandleUnobservable(errors.New(traceVariable + " is 0"))
+		process.ProgramObserver = nil
+	}
 	process.HandleHit = func(ctx context.Context, hit *pb.Hit) {
 		if hit.Reason == pb.HitReason_HIT_REASON_FAILURE {
 			local.isCrashShown.Store(true)

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"allstop/internal/client"
+	"allstop/test/harness/ports"
 )
 
 const (
@@ -31,6 +32,11 @@ func startTestCluster(t *testing.T, options Options) (directory string) {
 	options.Directory, options.Temporary = t.TempDir(), true
 	t.Cleanup(func() { require.NoError(t, StopCluster(context.Background(), options.Directory)) })
 	require.NoError(t, StartCluster(t.Context(), options))
+	var holder ports.Holder
+	t.Cleanup(holder.ReleasePorts)
+	for _, member := range getMembers(t, options.Directory) {
+		require.NoError(t, holder.HoldPort(member.Address))
+	}
 	return options.Directory
 }
 
@@ -179,6 +185,26 @@ func TestReservedPortAdmitsListenerButNoOtherReservation(t *testing.T) {
 	require.ErrorIs(t, second.reservePort(ports[0]), syscall.EADDRINUSE)
 	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", ports[0]))
 	require.NoError(t, err)
+	require.NoError(t, listener.Close())
+}
+
+func TestHeldPortOutlastsItsListener(t *testing.T) {
+	var reservation portReservation
+	defer reservation.releasePorts()
+	c, err := configureCluster(Options{Directory: t.TempDir(), NodeCount: 3}, &reservation)
+	require.NoError(t, err)
+	address := c.listNodes()[0].address
+	listener, err := net.Listen("tcp", address)
+	require.NoError(t, err)
+	reservation.releasePorts()
+
+	var holder ports.Holder
+	defer holder.ReleasePorts()
+	require.NoError(t, holder.HoldPort(address))
+	require.NoError(t, listener.Close())
+	require.ErrorIs(t, reservation.reservePort(c.NodePorts[0]), syscall.EADDRINUSE)
+	listener, err = net.Listen("tcp", address)
+	require.NoError(t, err, "the member can start again")
 	require.NoError(t, listener.Close())
 }
 

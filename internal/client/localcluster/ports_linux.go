@@ -47,14 +47,14 @@ func (r *portReservation) reservePorts(count int, excluded []int) ([]int, error)
 	return ports, nil
 }
 
-// reservePort binds without SO_REUSEADDR, which conflicts with every other socket and reservation, and
-// then sets the option, which lets the member's listener bind beside this socket.
+// reservePort binds the wildcard address without SO_REUSEADDR, which conflicts with a socket or reservation on any address,
+// and then sets the option, which lets the member's listener bind beside this socket. The socket never listens.
 func (r *portReservation) reservePort(port int) error {
 	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
-	if err = unix.Bind(socket, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: port}); err == nil {
+	if err = unix.Bind(socket, &unix.SockaddrInet4{Port: port}); err == nil {
 		err = unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
 	}
 	if err != nil {

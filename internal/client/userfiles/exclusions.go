@@ -12,6 +12,7 @@ import (
 func ReadRules(tracker *exclusion.Tracker, roots []string, jobs ...JobConfig) {
 	tracker.AddRoots(roots)
 	namedPolicy := newPolicy(tracker.AddExternalPath)
+	namedPolicy.handleSkippedDirectory = tracker.ReadDirectoryRules
 	for _, job := range jobs {
 		namedPolicy.revealNamedPaths(job)
 	}

@@ -202,9 +202,9 @@ type Verification struct {
 	UsedPaths, UsedDirectories, MissedPaths []string
 	// Listings are the facts of the directories that it listed.
 	Listings []*pb.FileFact
-	// The next five are as in pb.FileReport.
-	IsSignaled, UsedNetwork, HasLeftProcesses, NeedsPrefixMap bool
-	StdoutSize                                                int
+	// The next six are as in pb.FileReport.
+	IsSignaled, UsedNetwork, HasLeftProcesses, HasYielded, NeedsPrefixMap bool
+	StdoutSize                                                            int
 
 	server *Server
 	// factIDs is sorted.
@@ -250,7 +250,7 @@ func (j *Job) VerifyReport(encoded []byte) (*Verification, error) {
 	}
 	v.Time, v.IsSignaled, v.UsedNetwork = time.Unix(0, j.outputTimeNs), report.IsSignaled, report.UsedNetwork
 	v.HasLeftProcesses, v.NeedsPrefixMap, v.StdoutSize = report.HasLeftProcesses, report.NeedsPrefixMap, int(report.StdoutSize)
-	v.server, v.factIDs = j.server, report.FactIds
+	v.server, v.factIDs, v.HasYielded = j.server, report.FactIds, report.HasYielded
 	slices.Sort(v.factIDs)
 	return v, nil
 }

@@ -30,6 +30,8 @@ type policy struct {
 	examinedWords sync.Map
 	// handleNamedPath is called with each path that revealNamedPath adds to revealedPaths, before it does.
 	handleNamedPath func(name string)
+	// handleSkippedDirectory, unless nil, is called with each named directory that is not revealed, and with the parent of such a file.
+	handleSkippedDirectory func(directory string)
 
 	mutex sync.Mutex
 	// firstDirectories are the first ones that jobs have named, as they have spelled them.
@@ -62,6 +64,12 @@ func (p *policy) revealNamedPath(name string, isProgram bool) {
 	isFile := err == nil && !info.IsDir()
 	// The system's files are public or not by their modes.
 	if name == "" || userfilecache.IsSystemPath(name) && !strings.HasPrefix(name, "/opt/") || !isFile && p.isTooBroad(name) {
+		if isFile {
+			name = path.Dir(name)
+		}
+		if name != "" && p.handleSkippedDirectory != nil {
+			p.handleSkippedDirectory(name)
+		}
 		return
 	}
 	if directory := path.Dir(name); isFile && !p.isTooBroad(directory) {

@@ -75,6 +75,10 @@ type Config struct {
 	AdvertiseAddress string
 	// Bootstrap allows the creation of a group, if no member of Addresses has any state.
 	Bootstrap bool
+	// Zone is passed on to the other members.
+	Zone string
+	// CheckNewGroup, if set, gets the zone of each member by name. An error prevents the creation of the group.
+	CheckNewGroup func(zones map[string]string) error
 	// TrustDisk asserts that Directory has lost nothing, so that a bare quorum can start. It is off
 	// because a wrong assertion loses committed entries. Turn it on for one start, when another member
 	// is permanently gone. See journal/controller-replication.md.

@@ -146,6 +146,8 @@ func (n *Node) findFencePeers() (fencePeers []*pb.RaftStatus, reason string) {
 		return nil, "the data directory is empty; waiting for an answer from " + strings.Join(missing, ", ")
 	case isNewGroup && !n.config.Bootstrap:
 		return nil, "no controller has any state; restore the data directory, or create a new pool with --bootstrap"
+	case isNewGroup && n.checkNewGroup(voters) != nil:
+		return nil, n.checkNewGroup(voters).Error()
 	case n.areAllVotersEmpty():
 		return nil, fmt.Sprintf("only a controller that does not vote has any state; unless that is a backup, which it passes on, "+
 			"restore the data directory of one of %s", strings.Join(voters, ", "))
@@ -160,6 +162,18 @@ func (n *Node) findFencePeers() (fencePeers []*pb.RaftStatus, reason string) {
 	return nil, fmt.Sprintf("waiting for an answer from %s, to check that the data directory has lost nothing; "+
 		"if they are gone for good and the directory was neither emptied nor restored, start with --trust-disk; "+
 		"if it was restored, start controllers with their names and empty directories", strings.Join(missing, ", "))
+}
+
+// checkNewGroup needs the status of each of voters, so all of them come to the same result.
+func (n *Node) checkNewGroup(voters []string) error {
+	if n.config.CheckNewGroup == nil {
+		return nil
+	}
+	zones := map[string]string{}
+	for _, name := range voters {
+		zones[name] = n.getZone(name)
+	}
+	return n.config.CheckNewGroup(zones)
 }
 
 func (n *Node) isSoleVoter() bool {

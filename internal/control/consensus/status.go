@@ -34,8 +34,10 @@ type Status struct {
 // Member is a member of the group as another sees it. A member may be neither ready nor failed.
 type Member struct {
 	Name, Address string
-	Learner       bool
-	Ready         bool
+	// Zone is empty if the member has none, or has sent this process no status.
+	Zone    string
+	Learner bool
+	Ready   bool
 	// Failed means that the member has exited, restarted or lost its quorum, or has not been ready for 2 s.
 	Failed bool
 }
@@ -77,7 +79,7 @@ func (n *Node) publishStatus() {
 		}
 	}
 	for _, stored := range configuration.GetMembers() {
-		member := Member{Name: stored.Name, Address: stored.Address, Learner: stored.Learner}
+		member := Member{Name: stored.Name, Address: stored.Address, Learner: stored.Learner, Zone: n.getZone(stored.Name)}
 		if stored.Name == n.config.Name {
 			member.Ready = status.Ready
 		} else if peer := n.network.peers[stored.Name]; peer != nil {
@@ -102,6 +104,16 @@ func (n *Node) publishStatus() {
 	n.network.broadcastStatus(n.tickCount, n.buildPeerStatus(status.Ready))
 }
 
+func (n *Node) getZone(name string) string {
+	if name == n.config.Name {
+		return n.config.Zone
+	}
+	if peer := n.network.peers[name]; peer != nil {
+		return peer.status.GetZone()
+	}
+	return ""
+}
+
 func (n *Node) buildPeerStatus(isReady bool) *pb.RaftStatus {
 	synced := n.writes.synced
 	return &pb.RaftStatus{
@@ -115,6 +127,7 @@ func (n *Node) buildPeerStatus(isReady bool) *pb.RaftStatus {
 		Fenced:          n.recovery.complete,
 		IsRestored:      n.isRestored,
 		HasEarlierState: n.hasEarlierState,
+		Zone:            n.config.Zone,
 		TimeUnixMs:      n.config.GetWallTime().UnixMilli(),
 
 		SyncedConfigurationIndex: n.writes.syncedConfigurationIndex,

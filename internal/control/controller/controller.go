@@ -78,7 +78,6 @@ type controller struct {
 	state       *poolstate.State
 	raft        *consensus.Node
 	registry    *membership.Registry
-	peerZones   sync.Map // controller name -> the zone that it has last reported
 	router      *mesh.Router
 	auditWrites auditWrites
 	stalls      stallDetector
@@ -145,7 +144,7 @@ func serveRequests(ctx context.Context, config Config, credentials *identity.Cre
 	group.Go(func() error {
 		return metrics.ServeMetrics(ctx, config.MetricsAddress, c.checkHealth, metrics.NewExpiryGauge(credentials.GetExpiryTime))
 	})
-	for _, run := range []func(context.Context){c.registry.MonitorNodes, c.runReconciliation, c.runMaintenance, c.runGauges, c.monitorPeerSessions, c.monitorPeerZones, c.monitorProgress, c.proposeStoredAuditCopies} {
+	for _, run := range []func(context.Context){c.registry.MonitorNodes, c.runReconciliation, c.runMaintenance, c.runGauges, c.monitorPeerSessions, c.monitorProgress, c.proposeStoredAuditCopies} {
 		group.Go(func() error {
 			run(ctx)
 			return nil
@@ -184,6 +183,8 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 		Directory:        config.DataDirectory,
 		Addresses:        addresses,
 		Bootstrap:        config.Bootstrap,
+		Zone:             config.Zone,
+		CheckNewGroup:    membership.CheckFirstControllerZones,
 		TrustDisk:        config.TrustDisk,
 		Listener:         server.ListenStreams(transport.LaneRaft, []identity.Role{identity.RoleController}),
 		Dialer:           dialer,
@@ -200,7 +201,7 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 	c.ends = newEndConfirmations()
 	c.coordinators = newCoordinatorSet(ctx, name, c.newCoordinator, c.requestMaintenance)
 	server.HandleTunnels(c.offerTunnel)
-	server.HandleControllerTunnels(dialer, c.ListControllerAddresses)
+	server.HandleControllerTunnels(dialer, c.listMemberAddresses)
 	c.registry = membership.NewRegistry(server, membership.RegistryConfig{
 		HandleSessionStart: c.coordinators.handleSessionStart,
 		HandleFrame:        c.handleFrame,

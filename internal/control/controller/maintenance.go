@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/control/consensus"
-	"allstop/internal/control/poolstate"
 )
 
 const (
@@ -29,6 +29,7 @@ func (c *controller) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	var absences absenceTracker
+	var waitingRouters map[ids.Node]bool
 	for {
 		isTick := false
 		select {
@@ -42,13 +43,9 @@ func (c *controller) runMaintenance(ctx context.Context) {
 		if !status.Ready {
 			continue
 		}
-		commands := append(c.planFailovers(status), c.planHistoryConfirmation()...)
-		// The stamp keeps a delayed registration from undoing the removal of its node.
-		stamp := c.state.NewRequestStamp()
-		for _, record := range c.registry.ListUnregistered() {
-			request := poolstate.NewStampedRequest(stamp, formatNodeSubject(record.Peer.Name))
-			commands = append(commands, &pb.PoolCommand{Kind: &pb.PoolCommand_RegisterNode{RegisterNode: record}, Request: request})
-		}
+		var registrations []*pb.PoolCommand
+		registrations, waitingRouters = c.planRegistrations(waitingRouters)
+		commands := slices.Concat(c.planFailovers(status), c.planHistoryConfirmation(), registrations)
 		if isTick {
 			var removals []*pb.PoolCommand
 			removals, absences = c.planRemovals(status, absences)

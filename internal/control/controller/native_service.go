@@ -19,6 +19,7 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/base/wakeup"
+	"allstop/internal/control/consensus"
 	"allstop/internal/net/transport"
 )
 
@@ -91,8 +92,8 @@ func (c *controller) inspectNode(ctx context.Context, name ids.Node, request *pb
 	defer cancel(nil)
 	go func() {
 		// A node that was silent from the start may still answer through another controller.
-		for wasAlive := c.isNodeAlive(name); wasAlive && wakeup.SleepFor(ctx, healthPollInterval); {
-			if !c.isNodeAlive(name) {
+		for wasAlive := c.isNodeAlive(name); wakeup.SleepFor(ctx, healthPollInterval); {
+			if !c.isNodeAlive(name) && (wasAlive || c.isUnheardByPeers(ctx, name)) {
 				cancel(errors.New("it sends no heartbeat"))
 			}
 		}
@@ -116,6 +117,15 @@ func (c *controller) inspectNode(ctx context.Context, name ids.Node, request *pb
 
 func (c *controller) isNodeAlive(name ids.Node) bool {
 	return slices.ContainsFunc(c.ListNodes(), func(node *pb.NodeStatus) bool { return node.Record.Peer.Name == name && isAlive(node) })
+}
+
+// isUnheardByPeers reports whether each ready peer has answered that it has no session with the node.
+func (c *controller) isUnheardByPeers(ctx context.Context, name ids.Node) bool {
+	answers := c.fetchPeerSessions(ctx)
+	raftStatus, _ := c.raft.GetStatus()
+	return !slices.ContainsFunc(c.listReadyPeers(raftStatus), func(peer consensus.Member) bool {
+		return answers[peer.Name] == nil || slices.Contains(answers[peer.Name].Nodes, name)
+	})
 }
 
 func describeNodeFailure(name ids.Node, err error) string {

@@ -162,7 +162,11 @@ func (s *poolService) ListNodes(ctx context.Context, _ *pb.Empty) (*pb.NodeList,
 		return nil, err
 	}
 	nodes := s.controller.describeNodes(ctx)
-	return &pb.NodeList{Nodes: nodes, Tolerance: membership.ComputeTolerance(nodes, s.controller.listControllers().Controllers)}, nil
+	tolerance := membership.ComputeTolerance(nodes, s.controller.listControllers().Controllers)
+	if err := s.controller.findWaitingRouter(); err != nil {
+		tolerance.ZoneProblem = err.Error()
+	}
+	return &pb.NodeList{Nodes: nodes, Tolerance: tolerance}, nil
 }
 
 func (s *poolService) GetActivity(ctx context.Context, _ *pb.Empty) (*pb.PoolActivity, error) {
@@ -187,7 +191,7 @@ func (s *poolService) ListRevokedControllers(ctx context.Context, _ *pb.Empty) (
 	if err != nil {
 		return nil, err
 	}
-	list := &pb.RevocationList{ControllerAddresses: s.controller.ListControllerAddresses(), HasNoState: s.controller.state.GetViewIndex() == 0}
+	list := &pb.RevocationList{ControllerAddresses: s.controller.listMemberAddresses(), HasNoState: s.controller.state.GetViewIndex() == 0}
 	history := s.controller.state.GetHistory()
 	list.PoolId, list.HistoryIndex = poolhistory.GetPoolID(history), history.GetIndex()
 	for _, revocation := range s.controller.state.ListRevocations() {
@@ -212,7 +216,7 @@ func (c *controller) listControllers() *pb.ControllerList {
 			Leader:     member.Name == raftStatus.Leader,
 			Ready:      member.Ready,
 			Learner:    member.Learner,
-			Zone:       c.getZone(member.Name),
+			Zone:       member.Zone,
 			BuildCount: buildCounts[member.Name],
 		})
 	}

@@ -16,32 +16,14 @@ import (
 	"allstop/internal/net/transport"
 )
 
+// zoneInterval separates the requests for the zone of a controller that is being added.
 const zoneInterval = time.Second
-
-// monitorPeerZones runs until ctx ends. A controller can restart with another zone.
-func (c *controller) monitorPeerZones(ctx context.Context) {
-	for wakeup.SleepFor(ctx, zoneInterval) {
-		for name, response := range callPeers(ctx, c, func(ctx context.Context, _ string, client pb.ControllerServiceClient) (*pb.ControllerZone, error) {
-			return client.GetZone(ctx, &pb.Empty{})
-		}) {
-			c.peerZones.Store(name, response.Zone)
-		}
-	}
-}
-
-// getZone returns "" if the controller name has no zone, or has not answered yet.
-func (c *controller) getZone(name string) string {
-	if name == c.name {
-		return c.config.Zone
-	}
-	zone, _ := c.peerZones.LoadOrStore(name, "")
-	return zone.(string)
-}
 
 // listVoterZones returns the zone of each voter, by name.
 func (c *controller) listVoterZones() map[string]string {
 	zones := map[string]string{}
-	for _, member := range c.listControllers().Controllers {
+	raftStatus, _ := c.raft.GetStatus()
+	for _, member := range raftStatus.Members {
 		if !member.Learner {
 			zones[member.Name] = member.Zone
 		}
@@ -69,7 +51,6 @@ func (c *controller) checkZoneOfAddition(ctx context.Context, added consensus.Me
 		return status.Errorf(codes.DeadlineExceeded, "controller %s at %s has not reported its zone within %v, and does not vote: %s",
 			added.Name, added.Address, memberChangeTimeout, status.Convert(err).Message())
 	}
-	c.peerZones.Store(added.Name, response.Zone)
 	after := maps.Clone(before)
 	after[added.Name] = response.Zone
 	return checkVoterZones(before, after)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/base/pb"
+	"allstop/test/harness/knownbug"
 )
 
 // newSlotPool returns a pool in which shard i is on nodes[i], and every node has two slots.
@@ -82,4 +83,20 @@ func TestShardNearInputsIsGivenOncePerFreeSlot(t *testing.T) {
 	require.Equal(t, []uint32{1}, table.reserveShard("node-1", nil, pool.now))
 	require.Empty(t, table.reserveShard("node-1", nil, pool.now))
 	require.Empty(t, table.reserveShard("node-9", nil, pool.now))
+}
+
+// A heartbeat during a stop counts the slots of frozen commands as free, and a node that has reported being busy does not repeat that.
+func TestStaleHeartbeatAttractsAtMostOneThreadForEachSlot(t *testing.T) {
+	pool, table := newSlotPool(2)
+	pool.reportQueue(table, 0, 10, 0)
+	pool.reportFreeSlots(table, 1, 0, 1)
+	require.Empty(t, listMoves(table, pool.now))
+
+	pool.nodes[1].Load = &pb.NodeLoad{FreeSlots: &pb.FreeSlots{Count: 2, Version: 2}}
+	table.applyHeartbeats(newNodeIndex(pool.nodes))
+	moveCount := 0
+	for _, now := range []time.Time{pool.now, pool.now.Add(reservationTimeout), pool.now.Add(2 * reservationTimeout)} {
+		moveCount += len(listMoves(table, now))
+	}
+	knownbug.ExpectFailure(t, "placement-1", true, moveCount <= 2)
 }

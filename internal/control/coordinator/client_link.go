@@ -114,7 +114,7 @@ func (c *Coordinator) handleClientRequest(node ids.Node, request *pb.ClientReque
 	case *pb.ClientRequest_Query:
 		go func() {
 			// At the end of the term no answer is sent, and the node repeats the query to the next coordinator.
-			if payload, err := c.fileQueries.AnswerQuery(c.done, kind.Query, c.queryClient); err == nil {
+			if payload, err := c.fileQueries.AnswerQuery(c.done, node, kind.Query, c.queryClient); err == nil {
 				sendAnswer(&pb.ClientAnswer{Payload: payload})
 			} else if c.done.Err() == nil {
 				sendAnswer(&pb.ClientAnswer{Error: err.Error()})

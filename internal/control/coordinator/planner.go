@@ -138,7 +138,7 @@ func (p *plan) repairShards(readyGenerations map[ids.Shard]uint32, isStopped boo
 			continue
 		}
 		if p.nodes.isDead(current.GetOwner()) {
-			p.reassignShard(record, p.chooseReplacement(record))
+			p.reassignShard(record, cmp.Or(p.chooseReplacement(record), p.findDrainingBackup(record)))
 			continue
 		}
 		owner := p.nodes.findStatus(current.Owner)

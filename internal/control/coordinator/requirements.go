@@ -59,6 +59,17 @@ func (p *plan) chooseReplacement(record *pb.Shard) *pb.NodeStatus {
 	return owner
 }
 
+// findDrainingBackup returns a live, draining backup of the shard's active log that has the shard's labels, or nil. Only an owner
+// can replace a backup, so that node recovers the shard if no node in service can, and takes no copy of the log with it when it leaves.
+func (p *plan) findDrainingBackup(record *pb.Shard) *pb.NodeStatus {
+	for _, backup := range record.Active.GetBackups() {
+		if node := p.nodes.findStatus(backup); !p.nodes.isSilent(backup) && node.Record.Draining && shard.MatchNode(node.Record, shard.RemoveResources(record.Selector)) {
+			return node
+		}
+	}
+	return nil
+}
+
 // waitForNode notes that no live node matches selector.
 func (p *plan) waitForNode(selector map[string]string) {
 	p.waitingReason = "waiting for a live node"

@@ -2,10 +2,12 @@ package poolstate
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
+	"allstop/internal/net/membership"
 )
 
 // ListBuildsOnNode returns the unended builds that have a shard or a backup on the node, by id.
@@ -29,6 +31,17 @@ func (s *State) listBuildsOnNode(node ids.Node) []ids.Build {
 		}
 	}
 	return builds
+}
+
+// CheckRouterZone returns the error with which a registration of record with ChecksRouterZone would fail now.
+func (s *State) CheckRouterZone(record *pb.NodeRecord) error {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.checkRouterZone(record)
+}
+
+func (s *State) checkRouterZone(record *pb.NodeRecord) error {
+	return membership.CheckRouterZone(slices.Collect(maps.Values(s.nodes)), record)
 }
 
 func (s *State) registerNode(record *pb.NodeRecord, timeUnixMs int64) {

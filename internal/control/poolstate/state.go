@@ -112,7 +112,12 @@ func (s *State) ApplyCommand(index uint64, data []byte) (any, error) {
 		s.replayConfirmation(kind.ConfirmHistory, command.TimeUnixMs)
 		s.confirmHistory()
 	case *pb.PoolCommand_RegisterNode:
-		s.registerNode(kind.RegisterNode, command.TimeUnixMs)
+		if command.ChecksRouterZone {
+			result.Err = s.checkRouterZone(kind.RegisterNode)
+		}
+		if result.Err == nil {
+			s.registerNode(kind.RegisterNode, command.TimeUnixMs)
+		}
 	case *pb.PoolCommand_DrainNode:
 		result.Err = s.drainNode(kind.DrainNode)
 	case *pb.PoolCommand_DepartNode:

@@ -78,7 +78,7 @@ func (a *adapter) applyEvent(event debugger.Event) {
 		}
 	case debugger.EventRunning:
 		a.scheduleNameRefresh()
-		a.stop, a.needsCorrection = nil, false
+		a.stop, a.needsCorrection, a.lastStackRequest = nil, false, lastStackRequest{}
 		a.frames.expireHandles()
 		a.variables.expireHandles()
 		a.isRestarting = event.Err == nil && a.pendingResume != nil && !a.pendingResume.isAnswered && a.pendingResume.Command == "restartFrame"

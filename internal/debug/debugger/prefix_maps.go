@@ -11,6 +11,7 @@ import (
 
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/backtrace"
+	"allstop/internal/store/workspace"
 )
 
 // prefixMapPatterns match the flags with which GCC, Clang and rustc replace a prefix of the paths in debug information. Each begins with a
@@ -62,4 +63,17 @@ func (c *Checkout) applyPrefixMaps(prefixMaps []*pb.PrefixMap, absolutePath stri
 		}
 	}
 	return mapped
+}
+
+// bazelWorkDirectory is the working directory that Bazel has compilers record, in place of its copy of the workspace.
+const bazelWorkDirectory = "/proc/self/cwd"
+
+// listBazelNames returns the name that Bazel gives to the source at absolutePath, or nil outside its workspaces.
+func listBazelNames(absolutePath string) []string {
+	root := workspace.FindBazelRoot(filepath.Dir(absolutePath))
+	relativePath, err := filepath.Rel(root, absolutePath)
+	if root == "" || err != nil {
+		return nil
+	}
+	return []string{path.Join(bazelWorkDirectory, filepath.ToSlash(relativePath))}
 }

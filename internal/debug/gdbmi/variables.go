@@ -39,6 +39,10 @@ type variable struct {
 	*pb.Variable
 	// object is empty for a value without children.
 	object string
+	// displayHint is that of the value's pretty-printer, such as "array" or "map".
+	displayHint string
+	// isDynamic is set if a pretty-printer supplies the children of this value, and hasNoPath if one supplies it or an ancestor.
+	isDynamic, hasNoPath bool
 }
 
 // newVariable takes the fields with which GDB describes a variable object. If a pretty-printer
@@ -46,8 +50,8 @@ type variable struct {
 func newVariable(name string, fields Value) variable {
 	v := variable{Variable: &pb.Variable{
 		Name: safetext.EscapeLine(name), Value: safetext.EscapeLines(fields.GetField("value").Text), Type: safetext.EscapeLine(fields.GetField("type").Text),
-	}}
-	if fields.GetNumber("numchild") > 0 || fields.GetNumber("dynamic") > 0 && fields.GetField("displayhint").Text != "string" {
+	}, displayHint: fields.GetField("displayhint").Text, isDynamic: fields.GetNumber("dynamic") > 0}
+	if fields.GetNumber("numchild") > 0 || v.isDynamic && v.displayHint != "string" {
 		v.object = fields.GetField("name").Text
 	} else if v.Value == "" {
 		v.Value = "<unavailable>"
@@ -82,6 +86,9 @@ func (f Frame) QueryValue(ctx context.Context, query *pb.Query) (*pb.QueryResult
 		// A container that has not been constructed yet may fail to list its elements.
 		if err != nil && f.Session.IsClosed() {
 			return nil, err
+		}
+		if err == nil {
+			child.Value = f.formatChild(ctx, child, grandchildren)
 		}
 		child.ChildCount, result.Children = uint32(len(grandchildren)), append(result.Children, child.Variable)
 	}
@@ -127,9 +134,14 @@ func (f Frame) listChildren(ctx context.Context, parent variable) (children []va
 	if parent.object == "" {
 		return nil, nil
 	}
-	list, err := f.Session.RunCommand(ctx, "-var-list-children --all-values %s 0 %d", QuoteArgument(parent.object), maxChildCount)
+	objectCount := maxChildCount
+	if parent.displayHint == "map" {
+		objectCount *= 2
+	}
+	list, err := f.Session.RunCommand(ctx, "-var-list-children --all-values %s 0 %d", QuoteArgument(parent.object), objectCount)
 	for _, fields := range list.GetField("children").Elements {
 		members := []variable{newVariable(fields.GetField("exp").Text, fields)}
+		members[0].hasNoPath = parent.hasNoPath || parent.isDynamic
 		// GDB groups the members of a class by their access, in children without a type.
 		if members[0].Type == "" && members[0].object != "" {
 			if members, err = f.listChildren(ctx, members[0]); err != nil {
@@ -137,6 +149,9 @@ func (f Frame) listChildren(ctx context.Context, parent variable) (children []va
 			}
 		}
 		children = append(children, members...)
+	}
+	if parent.displayHint == "map" {
+		children = f.pairEntries(ctx, children)
 	}
 	if list.GetNumber("has_more") > 0 {
 		children = append(children, variable{Variable: &pb.Variable{Name: "...", Value: fmt.Sprintf("only the first %d children are listed", maxChildCount)}})

@@ -95,7 +95,7 @@ func (s *shell) handleStop(ctx context.Context, stop *debugger.Stop) {
 		s.printf("This thread joined a failed thread; `catch failure root` skips such stops.\n")
 	}
 	s.printf("%s", stop.DescribeWarnings())
-	if !isPlainStep || s.thread != previousThread || frame.Function != previousFunction || s.isInPast != wasInPast {
+	if !isPlainStep || s.thread != previousThread || frame.Function != previousFunction || s.isInPast != wasInPast || s.lacksNativeSource(frame.File) {
 		s.printThread()
 	}
 	s.printSourceLine()

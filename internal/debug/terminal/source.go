@@ -107,7 +107,9 @@ func (s *shell) listSource(_ context.Context, locationText string) error {
 		s.listing.centerOn(location)
 	}
 	lines := s.listSourceLines(s.listing.file)
-	if s.listing.nextLine > len(lines) {
+	if s.lacksNativeSource(s.listing.file) {
+		return fmt.Errorf("no text of %s is known to be the one that the compiler had", s.listing.file)
+	} else if s.listing.nextLine > len(lines) {
 		return fmt.Errorf("line %d is out of range: %s has %d lines", s.listing.nextLine, s.listing.file, len(lines))
 	}
 	frame, _ := s.getSelectedFrame()
@@ -134,4 +136,9 @@ func (s *shell) printSourceLine() {
 	if lines := s.listSourceLines(frame.File); frame.Line >= 1 && int(frame.Line) <= len(lines) {
 		s.printf("%d\t%s\n", frame.Line, lines[frame.Line-1])
 	}
+}
+
+// lacksNativeSource reports whether file is that of the selected native frame, which has a line and no text.
+func (s *shell) lacksNativeSource(file string) bool {
+	return file != "" && file == s.nativeFrame.File && s.nativeFrame.Source == nil
 }

@@ -15,10 +15,19 @@ const (
 	coalescingTimeout = 100 * time.Millisecond
 )
 
-// threadProgress has two counters of one thread, which only rise.
+// threadProgress follows one thread from the first poll that has seen it.
 type threadProgress struct {
-	passCount int
-	cpuTime   time.Duration
+	initialPassCount int
+	// cpuTime is the kernel's counter at the last poll, and creditedTime the part of its rise that counts for coalescingWindow.
+	cpuTime, creditedTime time.Duration
+}
+
+// addSample reports whether the thread has neither reached a breakpoint nor used coalescingWindow. One rise of cpuTime is never enough: the kernel
+// charges a thread, in one step, for a time in which the hypervisor has not run its processor. journal/native-breakpoints.md has the samples.
+func (p *threadProgress) addSample(passCount int, cpuTime time.Duration) (isAwaited bool) {
+	p.creditedTime += min(max(cpuTime-p.cpuTime, 0), coalescingWindow/2)
+	p.cpuTime = cpuTime
+	return passCount == p.initialPassCount && p.creditedTime < coalescingWindow
 }
 
 // AwaitConcurrentHits precedes a freeze. It lets each thread whose process has a breakpoint run for coalescingWindow, unless it waits or reaches one.
@@ -28,10 +37,10 @@ func (f *Follower) AwaitConcurrentHits(abandoned <-chan struct{}, raisePrioritie
 	if f.config.Table.IsEmpty() {
 		return
 	}
-	initial := map[int]threadProgress{}
+	progress := map[int]*threadProgress{}
 	// The polls become rarer, because they compete with those threads.
 	for startTime := time.Now(); !wakeup.IsClosed(abandoned); time.Sleep(coalescingWindow + time.Since(startTime)/4) {
-		passCounts, isAnyAwaited, isFirst := map[int]int{}, false, len(initial) == 0
+		passCounts, isAnyAwaited, isFirst := map[int]int{}, false, len(progress) == 0
 		<-f.config.Tracer.SubmitOperation(func() {
 			isAnyAwaited = f.unsettledHitCount.Load() > 0
 			for tid, t := range f.threads {
@@ -41,16 +50,16 @@ func (f *Follower) AwaitConcurrentHits(abandoned <-chan struct{}, raisePrioritie
 			}
 		})
 		for tid, passCount := range passCounts {
-			directory, present := kernel.ThreadStatus{PID: tid, TID: tid}.GetPath(), threadProgress{passCount: passCount}
+			directory, cpuTime := kernel.ThreadStatus{PID: tid, TID: tid}.GetPath(), time.Duration(0)
 			statistics, _ := kernel.ReadFile(directory + "schedstat") // The thread may have ended, also before the next read.
-			_, _ = fmt.Sscan(string(statistics), &present.cpuTime)
+			_, _ = fmt.Sscan(string(statistics), &cpuTime)
 			letter, _ := kernel.ReadStateLetter(directory)
 			hasTime := time.Since(startTime) < coalescingTimeout
-			if _, isKnown := initial[tid]; !isKnown && (hasTime || isFirst) {
-				initial[tid], isAnyAwaited = present, true
+			if progress[tid] == nil && (hasTime || isFirst) {
+				progress[tid], isAnyAwaited = &threadProgress{initialPassCount: passCount, cpuTime: cpuTime}, true
 			}
 			// In the state t, the thread has a stop that the tracer is about to see.
-			if first, isKnown := initial[tid]; isKnown && passCount == first.passCount && present.cpuTime-first.cpuTime < coalescingWindow {
+			if progress[tid] != nil && progress[tid].addSample(passCount, cpuTime) {
 				isAnyAwaited = isAnyAwaited || letter == 't' || letter == 'R' && hasTime
 				if letter == 'R' && !hasTime {
 					f.config.Table.HasCoalescingTimedOut.Store(true)

@@ -40,6 +40,8 @@ type Process struct {
 	OpenFileLimit, OpenFileHardLimit uint64
 	// Convention selects the process group of the first process, and the signals of EndProcesses.
 	Convention pb.ProcessConvention
+	// SharesTerminal gives an in-place command with ConventionCTest the process group, the terminal and the stdin of the calling process.
+	SharesTerminal bool
 	// GetWaitDuration, unless nil, returns how long the command has waited for Observer. That time extends a grace period of EndProcesses.
 	GetWaitDuration func() time.Duration
 	// HostName, unless empty, replaces the default host name of an isolated command.
@@ -53,8 +55,10 @@ type Process struct {
 	IsConsole bool
 	// ConsoleStdout, unless nil, replaces that stdout.
 	ConsoleStdout *os.File
-	// RecordsCrashes makes the calling process the tracer of an in-place command, as it is of all others, in order to see its crashes. IsConsole overrides it.
+	// RecordsCrashes makes the calling process the tracer of an in-place command, as it is of all others, in order to see its crashes. IsConsole without ProgramObserver overrides it.
 	RecordsCrashes bool
+	// ProgramObserver, unless nil, does that too, also with IsConsole. It excludes Observer.
+	ProgramObserver ProgramObserver
 	// ExpectsCrash keeps the crashes of the command from HandleHit.
 	ExpectsCrash bool
 	// ReportsAllCrashes passes the other crashes to HandleHit even if no debugger stops at failures.

@@ -58,7 +58,7 @@ func (p *linuxPlatform) saveInPlaceCrashes(c *Command) (saved []inspector.SavedP
 			continue
 		}
 		image := p.readCore(root, path)
-		if image == nil || image.ProcessGroupID != tree.processGroupID && image.ProcessGroupID != tree.firstPID || len(saved) == inspector.MaxCoreCount {
+		if image == nil || !tree.ownsProcess(image.PID, image.ProcessGroupID) || len(saved) == inspector.MaxCoreCount {
 			continue
 		}
 		// The next crash in that directory may replace the file.
@@ -73,6 +73,14 @@ func (p *linuxPlatform) saveInPlaceCrashes(c *Command) (saved []inspector.SavedP
 		saved = append(saved, inspector.SavedProcess{Summary: inspector.SummarizeImage(image), Image: image, CorePath: corePath})
 	}
 	return saved, nil
+}
+
+// ownsProcess reports whether the process pid in the group groupID is known to belong to the command. Concurrent tests can share a group.
+func (t *supervisedTree) ownsProcess(pid, groupID int) bool {
+	if t.testGroup.isShared {
+		return pid == t.firstPID || groupID == t.firstPID
+	}
+	return groupID == t.processGroupID || groupID == t.firstPID
 }
 
 // describeMissingCore returns the notice for an in-place command without core files.

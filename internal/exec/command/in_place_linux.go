@@ -36,19 +36,24 @@ func (t *supervisedTree) prepareInPlace(process Process) error {
 	}
 	request := &supervisor.PrepareRequest{Argv: process.Argv, Env: process.Env, WorkPath: workPath, Session: process.session, Convention: process.Convention}
 	if process.IsConsole {
-		// Ctrl-Z also stops the calling process, which then could not pass that signal on as a tracer.
-		process.RecordsCrashes = false
+		// Ctrl-Z also stops the calling process, which then could not pass that signal on as a tracer. A command with a ProgramObserver has one anyway.
+		process.RecordsCrashes = process.RecordsCrashes && process.ProgramObserver != nil
 		request.ProcessGroupID, process.streams = unix.Getpgrp(), []*os.File{cmp.Or(process.ConsoleStdout, os.Stdout), os.Stderr, os.Stdin}
 	}
 	process.MergesOutput = true
 	if t.pendingStreams, err = t.openStreams(process, request, unlimitedOutputSize); err != nil {
 		return err
 	}
+	groupStreams, err := t.testGroup.prepareGroup(process, request)
+	if err != nil {
+		return err
+	}
+	t.pendingStreams = append(t.pendingStreams, groupStreams...)
 	t.processGroupID, t.startTime = request.ProcessGroupID, time.Now()
 	if request.IsObserved = process.Observer != nil; !request.IsObserved {
 		t.pendingPreparation = request
-		if err = t.acquireSupervisor(); err == nil && process.RecordsCrashes {
-			t.startLocalWatcher(t.supervisor.inPlaceLauncherTID)
+		if err = t.acquireSupervisor(); err == nil && (process.RecordsCrashes || process.ProgramObserver != nil) {
+			t.startLocalWatcher(t.supervisor.inPlaceLauncherTID, process)
 		}
 		return err
 	}

@@ -31,6 +31,11 @@ func TestInPlaceConsoleCommandOwnsTerminal(t *testing.T) {
 		log, err := os.Create(filepath.Join(client.Dir, "log"))
 		require.NoError(t, err)
 		defer log.Close()
+		defer func() {
+			if content, _ := os.ReadFile(log.Name()); t.Failed() {
+				t.Logf("the terminal shows %q", content)
+			}
+		}()
 		go func() { _, _ = io.Copy(log, terminal) }() // It fails once the terminal has closed.
 		typeAndExpect := func(input, expected string) (rest string) {
 			_, err := terminal.WriteString(input)

@@ -21,7 +21,7 @@ import (
 // maxFollowedCallCount bounds the time that the stops at its system calls add to one thread, at a few seconds. The thread is then released.
 const maxFollowedCallCount = 100_000
 
-// localWatcher traces a command that has neither a PID namespace nor a seccomp filter, in order to see its crashes. A filter would
+// localWatcher traces a command that has neither a PID namespace nor a seccomp filter, in order to see its crashes or programs. A filter would
 // need no_new_privs, under which sudo fails. The watcher instead releases a process before it could notice its tracer:
 //
 //   - A program that gains privileges is executed again without the tracer.
@@ -30,11 +30,16 @@ const maxFollowedCallCount = 100_000
 //
 // Only the tracer's thread uses it, except for isFollowed.
 type localWatcher struct {
-	tracer       *tracing.Tracer
+	tracer *tracing.Tracer
+	// crashes is nil for an in-place command without Process.RecordsCrashes.
 	crashes      *inspector.CrashRecorder
+	programs     *programReporter
 	server       *intercept.Server
 	checkReports func(tid int) func()
 	launcherTID  int
+	testGroup    *testGroup
+	// shortages is nil unless the command has a Process.HandleRefusal. All of its threads then stop at system calls.
+	shortages *shortageWatch
 	// isFollowed has the tids that stop at system calls, and callCounts the number of their calls.
 	isFollowed sync.Map
 	callCounts map[int]int
@@ -45,20 +50,28 @@ type localWatcher struct {
 }
 
 // startLocalWatcher must precede the start of the command by the supervisor's thread launcherTID.
-func (t *supervisedTree) startLocalWatcher(launcherTID int) {
-	t.createCrashRecorder()
+func (t *supervisedTree) startLocalWatcher(launcherTID int, process Process) {
+	if process.RecordsCrashes || !t.platform.isInPlace {
+		t.createCrashRecorder()
+	}
 	w := &localWatcher{
 		tracer: t.tracer, crashes: t.crashes, server: intercept.NewServer(intercept.Config{}), launcherTID: launcherTID, checkReports: t.newReportCheck(),
-		callCounts: map[int]int{}, isCreatingTracer: map[int]bool{}, reexecutions: map[int]*reexecution{},
+		callCounts: map[int]int{}, isCreatingTracer: map[int]bool{}, reexecutions: map[int]*reexecution{}, testGroup: &t.testGroup,
+		programs: newProgramReporter(process.ProgramObserver, t.tracer),
 	}
-	t.tracer.SetWatch(&tracing.Watch{
+	watch := &tracing.Watch{
 		LauncherTID: launcherTID, Options: watchOptions, FollowsSystemCalls: w.followsSystemCalls, HandleEvent: w.handleEvent, HandleStop: w.handleStop,
-	})
+		KeepsStoppedProcesses: process.ProgramObserver != nil,
+	}
+	if w.shortages = t.shortages; w.shortages != nil {
+		w.shortages.extendUnfilteredWatch(watch)
+	}
+	t.tracer.SetWatch(watch)
 	var err error
 	<-t.tracer.SubmitOperation(func() { err = tracing.CallPtrace(unix.PTRACE_SEIZE, launcherTID, watchOptions) })
 	if err != nil {
 		t.tracer.SetWatch(nil)
-		t.crashes.RecordFailure(fmt.Errorf("the agent may not trace the command: %w", err))
+		w.recordFailure(fmt.Errorf("the agent may not trace the command: %w", err))
 		return
 	}
 	t.breakpoints.config.WatchOptions, t.watchedLauncherTID = watchOptions, launcherTID
@@ -66,18 +79,28 @@ func (t *supervisedTree) startLocalWatcher(launcherTID int) {
 
 func (w *localWatcher) followsSystemCalls(tid int) bool {
 	_, isFollowed := w.isFollowed.Load(tid)
-	return isFollowed || w.reexecutions[tid] != nil
+	return isFollowed || w.reexecutions[tid] != nil || w.programs.followsSystemCalls(tid)
+}
+
+// recordFailure precedes the first instruction of a process that is not watched.
+func (w *localWatcher) recordFailure(cause error) {
+	w.crashes.RecordFailure(cause)
+	w.programs.reportUnobservable(cause)
+	w.shortages.recordUntracedThread()
 }
 
 // handleStop implements tracing.Watch.HandleStop.
 func (w *localWatcher) handleStop(stop tracing.Stop) (isHeld bool) {
+	if w.shortages != nil && w.shortages.handleStop(stop) {
+		return true // The command never sees the refusal.
+	}
 	if stop.GetPendingSignal() == 0 || stop.TID == w.launcherTID {
 		return false
 	}
 	w.server.UndoInterruption(stop.TID, func() bool {
 		return !kernel.HasSignal(kernel.ReadThreadStatus(stop.TID), "SigCgt:", stop.Status.StopSignal())
 	})
-	return w.crashes.HandleSignal(stop)
+	return w.crashes.HandleSignal(stop) || runWhileHeld(w.tracer, w.testGroup.findInterruptDelay(stop))
 }
 
 // handleEvent implements tracing.Watch.HandleEvent.
@@ -89,17 +112,18 @@ func (w *localWatcher) handleEvent(stop tracing.Stop) (isHeld bool) {
 	case event == unix.PTRACE_EVENT_EXIT:
 		w.isFollowed.Delete(tid)
 		delete(w.reexecutions, tid)
+		w.programs.forgetThread(tid)
 		return w.crashes.HandleExit(stop)
 	case event == unix.PTRACE_EVENT_STOP && !stop.IsGroupStop():
 		// Threads cannot inherit PTRACE_O_EXITKILL from the launcher thread, because the supervisor must outlive the agent.
 		_ = unix.PtraceSetOptions(tid, watchOptions|unix.PTRACE_O_EXITKILL)
 		w.server.UndoInterruption(tid, func() bool { return true })
 		// This is also the first stop of a new thread, which can precede the event in its parent.
-		if len(w.callCounts) > 0 && !w.followsSystemCalls(tid) {
+		if w.programs.handleFork(tid); len(w.callCounts) > 0 && !w.followsSystemCalls(tid) {
 			return runWhileHeld(w.tracer, w.classifyProgram(tid))
 		}
 	case stop.IsSystemCall():
-		w.handleSystemCall(stop)
+		return runWhileHeld(w.tracer, w.handleSystemCall(stop))
 	}
 	return false
 }
@@ -108,11 +132,14 @@ func (w *localWatcher) handleExecution(tid int) (isHeld bool) {
 	// The next command of an in-place supervisor has the same launcher thread.
 	w.tracer.LendThread(w.launcherTID, w.launcherTID)
 	w.isFollowed.Delete(tid)
-	if mayGainPrivileges(fmt.Sprintf("/proc/%d/exe", tid)) {
+	delete(w.programs.tracings, tid)
+	// The command of a node has no_new_privs.
+	if w.shortages == nil && mayGainPrivileges(fmt.Sprintf("/proc/%d/exe", tid)) {
 		w.reexecutions[tid] = newReexecution(tid)
 		return false
 	}
-	return runWhileHeld(w.tracer, w.classifyProgram(tid), w.checkReports(tid))
+	task := w.programs.reportExecution(tid)
+	return runWhileHeld(w.tracer, task, w.classifyProgram(tid), w.checkReports(tid))
 }
 
 // mayGainPrivileges is also true for a program that cannot be read, since the kernel then hides its file.
@@ -129,7 +156,7 @@ func mayGainPrivileges(path string) bool {
 func (w *localWatcher) classifyProgram(tid int) (search func()) {
 	directory := fmt.Sprintf("/proc/%d/", tid)
 	info, err := os.Stat(directory + "exe")
-	if err != nil {
+	if err != nil || w.programs.hasSelectedTracing(tid) {
 		return nil
 	}
 	// These reads fail if the thread has been killed.
@@ -154,20 +181,32 @@ func (w *localWatcher) classifyProgram(tid int) (search func()) {
 	}
 }
 
-func (w *localWatcher) handleSystemCall(stop tracing.Stop) {
+// handleSystemCall returns the task of the ProgramObserver, or nil.
+func (w *localWatcher) handleSystemCall(stop tracing.Stop) (task func()) {
 	tid := stop.TID
 	call, isKnown := stop.ReadSystemCall()
 	if pending := w.reexecutions[tid]; pending != nil {
 		if !isKnown || pending.advanceCalls(call) {
 			delete(w.reexecutions, tid)
+			// The process has only now become readable.
+			task = w.programs.reportExecution(tid)
+			w.programs.forgetThread(tid)
 			w.releaseThread(tid, tid, "gains privileges")
 		}
-		return
+		return task
 	}
-	if !w.followsSystemCalls(tid) {
-		return
+	if task, isHandled := w.programs.handleCall(tid, call, isKnown); isHandled {
+		return task
 	}
-	if !isKnown || w.callCounts[tid] >= maxFollowedCallCount {
+	if w.followsSystemCalls(tid) {
+		w.handleFollowedCall(tid, call, isKnown)
+	}
+	return nil
+}
+
+// handleFollowedCall takes a call of a program that may notice its tracer.
+func (w *localWatcher) handleFollowedCall(tid int, call tracing.SystemCall, isKnown bool) {
+	if !isKnown || w.callCounts[tid] >= maxFollowedCallCount && w.shortages == nil {
 		w.releaseProcess(tid, tid, "may use ptrace, and has made too many system calls")
 		return
 	}
@@ -227,7 +266,7 @@ func (w *localWatcher) findThread(callerTID, innerTID int) int {
 
 // releaseThread detaches tid before callerTID continues. reason completes a sentence about the process of tid.
 func (w *localWatcher) releaseThread(tid, callerTID int, reason string) {
-	w.crashes.RecordFailure(errors.New("the agent has stopped watching a process that " + reason))
+	w.recordFailure(errors.New("the agent has stopped watching a process that " + reason))
 	w.tracer.LendThread(tid, callerTID)
 }
 

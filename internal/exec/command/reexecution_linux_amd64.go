@@ -58,7 +58,7 @@ func (r *reexecution) prepareExecution(registers *unix.PtraceRegs) {
 	}
 	// The original path keeps the name of the process. It is that of the script if the program is an interpreter.
 	resolvedPath, _ := os.Readlink(directory + "exe")
-	for _, name := range []string{r.readOriginalPath(), resolvedPath} {
+	for _, name := range []string{readExecutedPath(r.tid), resolvedPath} {
 		base := "cwd/"
 		if path.IsAbs(name) {
 			base = "root"
@@ -75,14 +75,14 @@ func (r *reexecution) prepareExecution(registers *unix.PtraceRegs) {
 	}
 }
 
-// readOriginalPath returns the first argument of the execve, or "".
-func (r *reexecution) readOriginalPath() string {
+// readExecutedPath returns the first argument of the last execve of tid, or "".
+func readExecutedPath(tid int) string {
 	const entrySize, executedFileName = 16, 31 // AT_EXECFN
-	vector, _ := kernel.ReadFile(fmt.Sprintf("/proc/%d/auxv", r.tid))
+	vector, _ := kernel.ReadFile(fmt.Sprintf("/proc/%d/auxv", tid))
 	for ; len(vector) >= entrySize; vector = vector[entrySize:] {
 		if binary.LittleEndian.Uint64(vector) == executedFileName {
 			name := make([]byte, unix.PathMax)
-			size, _ := unix.PtracePeekData(r.tid, uintptr(binary.LittleEndian.Uint64(vector[entrySize/2:])), name) // The stack ends after the name.
+			size, _ := unix.PtracePeekData(tid, uintptr(binary.LittleEndian.Uint64(vector[entrySize/2:])), name) // The stack ends after the name.
 			name, _, _ = bytes.Cut(name[:size], []byte{0})
 			return string(name)
 		}

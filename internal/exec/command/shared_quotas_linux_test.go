@@ -1,6 +1,7 @@
 package command
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"allstop/internal/exec/command/kernel"
 	"allstop/test/harness"
+	"allstop/test/harness/knownbug"
 )
 
 // quotaProgram prints "ready", waits for the file "start", and then uses the quota that its argument names. It prints "refused" or "granted".
@@ -42,6 +44,7 @@ int main(int count, char **arguments) {
     if (!strcmp(name, "kill")) is_refused = kill(getpid(), SIGRTMIN) != 0;
     if (!strcmp(name, "raise")) raise(SIGUSR1), is_refused = !sender;
     if (!strcmp(name, "terminal")) is_refused = open("/dev/ptmx", O_RDWR) < 0 || symlink("/dev/ptmx", "link") || open("link", O_RDWR) < 0;
+    if (!strcmp(name, "read-only terminal")) is_refused = open("/dev/ptmx", O_RDONLY) < 0 || open("/dev/ptmx", O_RDONLY) < 0;
     if (!strcmp(name, "key")) is_refused = syscall(SYS_add_key, "user", "test", payload, sizeof payload, -2) < 0;
     dprintf(1, is_refused ? "refused\n" : "granted\n");
 }
@@ -83,21 +86,32 @@ func TestLimitOnPendingSignalsIsAShortage(t *testing.T) {
 	require.Equal(t, "ready\nrefused\n", stdout)
 }
 
-// The limit of one devpts instance gives the same error as kernel.pty.max.
-func TestLimitOnTerminalsIsAShortage(t *testing.T) {
-	t.Parallel()
+// runTerminalProgram limits the command's devpts instance to maxCount terminals, which gives the same error as kernel.pty.max.
+func runTerminalProgram(t *testing.T, program, name, maxCount string) (stdout string, refusal error) {
 	harness.SkipWithoutPrograms(t, "nsenter", "mount")
 	if os.Geteuid() != 0 {
 		t.Skip("only root can change a mount of a command")
 	}
+	return runQuotaProgram(t, Config{Slots: 1}, program, name, func(_, pid int) {
+		output, err := exec.Command("nsenter", "-t", strconv.Itoa(pid), "-m", "-p", "mount", "-n", "-o", "remount,max="+maxCount, "/dev/pts").CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	})
+}
+
+func TestLimitOnTerminalsIsAShortage(t *testing.T) {
+	t.Parallel()
 	program := compileProgram(t, quotaProgram)
 	for limit, expected := range map[string]error{"1": unix.ENOSPC, "2": nil} {
-		_, refusal := runQuotaProgram(t, Config{Slots: 1}, program, "terminal", func(_, pid int) {
-			output, err := exec.Command("nsenter", "-t", strconv.Itoa(pid), "-m", "-p", "mount", "-n", "-o", "remount,max="+limit, "/dev/pts").CombinedOutput()
-			require.NoError(t, err, "%s", output)
-		})
+		_, refusal := runTerminalProgram(t, program, "terminal", limit)
 		require.ErrorIs(t, refusal, expected, limit)
 	}
+}
+
+func TestLimitOnTerminalsIsAShortageForAReadOnlyOpen(t *testing.T) {
+	t.Parallel()
+	stdout, refusal := runTerminalProgram(t, compileProgram(t, quotaProgram), "read-only terminal", "1")
+	require.NotContains(t, stdout, "granted")
+	knownbug.ExpectFailure(t, "shortages-2", true, errors.Is(refusal, unix.ENOSPC))
 }
 
 func TestLimitOnKeysIsAShortage(t *testing.T) {

@@ -73,6 +73,13 @@ func (s *shortageWatch) extendWatch(watch *tracing.Watch, config *intercept.Conf
 	config.Handler = &hostWriteObserver{Handler: config.Handler, shortages: s, launcherTID: watch.LauncherTID}
 }
 
+// extendUnfilteredWatch is extendWatch on a host that grants no listener. No call is reported there, so all are traced.
+func (s *shortageWatch) extendUnfilteredWatch(watch *tracing.Watch) {
+	s.isTracedFromStart = true
+	s.writesToDisk.Store(true)
+	s.extendWatch(watch, &intercept.Config{}, false)
+}
+
 // traceOneCall is traceCall, but leaves the later calls of tid, and all other threads, untraced.
 func (s *shortageWatch) traceOneCall(tid int) (answer error) {
 	<-s.tracer.SubmitOperation(func() {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -125,5 +126,29 @@ func TestCommandThatTracesItselfHasUncheckedWritesOnlyBesideADisk(t *testing.T) 
 		command := startWatchedScript(t, newTestRunner(t, Config{Slots: 1}), script, path)
 		require.NoError(t, command.waitForRefusal(t))
 		require.Equal(t, Exit{HasUncheckedWrites: path == hostPath}, command.GetExit())
+	}
+}
+
+func TestHostWithListenerWatchesUnobservedCommands(t *testing.T) {
+	t.Parallel()
+	if runtime.GOARCH != "amd64" {
+		t.Skip("commands without a filter are traced only on amd64")
+	}
+	runTestsBelowFilter(t, "listener", "^Test(FullHostPathIsAShortage|WatchedCommandHasNoAsynchronousWrites|LimitOn(Keys|Terminals|PendingSignals)IsAShortage|KillCountsAsAShortage.*)$")
+}
+
+func TestFullHostPathIsAShortage(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("only root can mount a file system")
+	}
+	directory := t.TempDir()
+	if err := unix.Mount("tmpfs", directory, "tmpfs", 0, "size=64k"); err != nil {
+		t.Skip(err)
+	}
+	defer unix.Unmount(directory, unix.MNT_DETACH) //nolint:errcheck // The removal of the directory fails too.
+	for size, expected := range map[string]error{"1k": nil, "1M": unix.ENOSPC} {
+		command := startWatchedScript(t, newTestRunner(t, Config{Slots: 1}), `head -c $1 /dev/zero >"$0"; true`, directory+"/file", size)
+		require.ErrorIs(t, command.waitForRefusal(t), expected, size)
 	}
 }

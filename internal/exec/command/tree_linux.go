@@ -42,6 +42,7 @@ type supervisedTree struct {
 	// processGroupID, firstPID and startTime identify the core files of an in-place command.
 	processGroupID, firstPID int
 	startTime                time.Time
+	testGroup                testGroup
 	// shortages is nil unless the command has a Process.HandleRefusal and a watcher.
 	shortages *shortageWatch
 	// server is nil unless the command has a watcher.
@@ -160,14 +161,14 @@ func (t *supervisedTree) prepareSandboxed(process Process) error {
 	if err != nil {
 		return err
 	}
+	if process.HandleRefusal != nil {
+		t.shortages = newShortageWatch(t, process.HandleRefusal, request.ThreadLimits.Command)
+	}
 	if t.breakpoints.launcherTID = reply.LauncherTID; reply.NeedsWatcher {
-		if process.HandleRefusal != nil {
-			t.shortages = newShortageWatch(t, process.HandleRefusal, request.ThreadLimits.Command)
-		}
 		reply.NeedsCrashRecorder = process.session == nil
 		return t.startWatcher(reply, request.WorkPath, process.Observer)
 	} else if process.session == nil {
-		t.startLocalWatcher(t.supervisor.findThread(reply.LauncherTID))
+		t.startLocalWatcher(t.supervisor.findThread(reply.LauncherTID), process)
 	}
 	return nil
 }
@@ -237,6 +238,7 @@ func (t *supervisedTree) receiveReplies(started chan<- error) {
 		return
 	}
 	t.processGroupID, t.firstPID = cmp.Or(t.processGroupID, reply.GroupLeaderPID, reply.PID), reply.PID
+	t.testGroup.handleStart()
 	started <- nil
 	if leaderPID := reply.GroupLeaderPID; !reply.HasEnded && t.supervisor.socket.ReceiveMessage(&reply) != nil {
 		// A PID namespace ends with its init. Without one, only the process group and the cgroup identify the tree.
@@ -341,6 +343,7 @@ func (t *supervisedTree) thawProcesses() {
 }
 
 func (t *supervisedTree) signalProcesses(request supervisor.SignalRequest) {
+	t.testGroup.completeSignalRequest(&request)
 	// If the supervisor is gone, receiveReplies notices.
 	_ = t.supervisor.socket.SendMessage(supervisor.Request{Signal: &request})
 }
@@ -368,6 +371,7 @@ func (t *supervisedTree) readOutput() (stdout, stderr []byte) {
 func (t *supervisedTree) releaseResources() {
 	t.releaseBreakpoints()
 	t.shortages.close()
+	t.testGroup.close()
 	t.abandonCrashes()
 	t.crashConfig, t.isSupervisorBroken = inspector.CrashConfig{}, t.isSupervisorBroken || t.isLauncherWatched()
 	if t.hasDaemons {

@@ -87,9 +87,10 @@ func TestAccessesIncludeTheDynamicLinker(t *testing.T) {
 func TestSideEffectsPreventCaching(t *testing.T) {
 	f := newFixture(t, command.Config{})
 	for script, expectedReason := range map[string]string{
-		"echo 2 >other": "it wrote to",
-		"mkdir new":     `/new" was added while it ran`,
-		"rm other":      `/other" was removed while it ran`,
+		"echo 2 >other":   "it wrote to",
+		"mkdir new":       `/new" was added while it ran`,
+		"rm other":        `/other" was removed while it ran`,
+		"true </dev/ptmx": "pseudo-terminal",
 		"perl -e 'socket(my $socket, 2, 1, 0) or die'": "network socket",
 	} {
 		prefix := "cd " + t.TempDir() + "; "

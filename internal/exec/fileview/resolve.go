@@ -84,7 +84,9 @@ type entry struct {
 	isCopiedUp bool
 	// isResolved is set once a lookup has ended at the entry.
 	isResolved bool
-	contentUse contentUse
+	// hasPresentTime is set once refreshDirectoryTime has updated fact.
+	hasPresentTime bool
+	contentUse     contentUse
 }
 
 func (e *entry) getName() string { return e.path[len(e.parent.path)+1:] }
@@ -105,6 +107,9 @@ func (s *Session) usePath(tid int, name string, effect intercept.Effect) (*entry
 		return nil, err
 	}
 	if err := s.checkMetadataUse(e, effect); err != nil {
+		return nil, err
+	}
+	if err := s.refreshDirectoryTimes(e, effect); err != nil {
 		return nil, err
 	}
 	e.contentUse = e.contentUse.addEffect(effect)

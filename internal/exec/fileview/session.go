@@ -240,7 +240,8 @@ func (s *Session) HandlePath(tid int, name string, effect intercept.Effect) erro
 		return err
 	}
 	e, err := s.observePath(tid, name, effect)
-	err = cmp.Or(err, s.countCall(), s.checkRename(e, effect), s.checkDirectoryMode(e), s.checkProcessPath(tid, e, effect), s.checkFirstWrite(tid, e, effect))
+	err = cmp.Or(err, s.countCall(), s.checkRename(e, effect), s.checkDirectoryMode(e), s.checkProcessPath(tid, e, effect), s.checkFirstWrite(tid, e, effect),
+		s.checkTerminalUse(e, effect))
 	if err == nil {
 		err = s.trackOriginal(tid, e, effect)
 	}

@@ -70,12 +70,7 @@ func (u *UserFiles) FetchInputs(ctx context.Context) {
 
 func (u *UserFiles) findFile(ctx context.Context, e *entry, remainingPath string) (*pb.FileFact, error) {
 	defer u.waits.beginWait()()
-	fact, err := u.FindFact(ctx, e.parent.path, e.getName(), remainingPath)
-	// No known compiler or linker uses the time of a directory.
-	if fact.GetKind() == pb.FileKind_FILE_KIND_DIRECTORY && !u.Hints.IsRelocatable {
-		return u.RefreshDirectoryTime(ctx, fact)
-	}
-	return fact, err
+	return u.FindFact(ctx, e.parent.path, e.getName(), remainingPath)
 }
 
 func (u *UserFiles) listDirectory(ctx context.Context, e *entry) ([]*pb.DirectoryEntry, error) {

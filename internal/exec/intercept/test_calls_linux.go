@@ -57,6 +57,8 @@ var testChecks = func() map[uint32]testCheck {
 		unix.SYS_MKNODAT: checkDeviceMode(2), unix.SYS_SCHED_SETATTR: checkSchedulingAttributes,
 		unix.SYS_SENDTO: checkMessageAddresses, unix.SYS_SENDMSG: checkMessageAddresses, unix.SYS_SENDMMSG: checkMessageAddresses,
 		unix.SYS_PTRACE: func(s *Server, c *call) error { return s.reportProcess(c, c.arguments[1]) },
+		// The first group of a CTest test has no leader on a node, and so ends when the test leaves it.
+		unix.SYS_SETPGID: func(s *Server, c *call) error { return s.reportProcess(c, c.arguments[1]) },
 	}
 	// Server.handleCall answers these.
 	for _, number := range []uint32{unix.SYS_FSTAT, unix.SYS_GETPPID} {

@@ -3,6 +3,7 @@
 package intercept
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"sync"
@@ -14,7 +15,14 @@ var getWriteFilter = sync.OnceValue(func() []unix.SockFilter { return buildFilte
 
 // InstallWriteFilter is InstallTraceFilter, and also intercepts the calls that may need space on the file system of a path, or in a quota.
 // Asynchronous I/O, whose results no tracer can read, fails with ENOSYS as under InstallFilter.
-func InstallWriteFilter() (listener *os.File, err error) { return installListener(getWriteFilter()) }
+// It does so even if the error is that the thread has a listener already.
+func InstallWriteFilter() (listener *os.File, err error) {
+	if listener, err = installListener(getWriteFilter()); errors.Is(err, unix.EBUSY) {
+		_, refusalErr := installFilter(buildFilter(unix.SECCOMP_RET_ALLOW, scopeWrites), 0)
+		err = errors.Join(err, refusalErr)
+	}
+	return listener, err
+}
 
 // filterWrite returns the instructions of scopeWrites for a call of callTable, or nil if that scope allows it.
 func filterWrite(number uint32, report unix.SockFilter) []unix.SockFilter {

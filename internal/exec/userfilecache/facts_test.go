@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 )
 
@@ -23,7 +25,10 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-const roundTrip = 5 * time.Millisecond
+const (
+	roundTrip = 5 * time.Millisecond
+	groupSize = 20
+)
 
 // fakePool is a relay whose client answers each lookup with a group of files. The size of each is its version.
 type fakePool struct {
@@ -31,12 +36,12 @@ type fakePool struct {
 	version                                    atomic.Uint32
 	isFailing                                  atomic.Bool
 	clientQueryCount, queryCount, responseSize atomic.Int64
+	nodeCount                                  int
 }
 
 func newFakePool() *fakePool { return &fakePool{relay: NewRelay()} }
 
 func (p *fakePool) requestFromClient(_ context.Context, encoded []byte) ([]byte, error) {
-	const groupSize = 20
 	p.clientQueryCount.Add(1)
 	query, answer := &pb.FileQuery{}, &pb.FileAnswer{InvalidationCount: p.version.Load()}
 	time.Sleep(roundTrip)
@@ -55,9 +60,11 @@ func (p *fakePool) requestFromClient(_ context.Context, encoded []byte) ([]byte,
 }
 
 func (p *fakePool) newTable() *Table {
+	p.nodeCount++
+	node := ids.Node(fmt.Sprint("node-", p.nodeCount))
 	return NewTable(func(ctx context.Context, query []byte) ([]byte, error) {
 		time.Sleep(roundTrip)
-		response, err := p.relay.AnswerQuery(ctx, query, p.requestFromClient)
+		response, err := p.relay.AnswerQuery(ctx, node, query, p.requestFromClient)
 		p.queryCount.Add(1)
 		p.responseSize.Add(int64(len(response)))
 		return response, err
@@ -95,6 +102,34 @@ func TestFirstWaveSendsFewQueries(t *testing.T) {
 		require.EqualValues(t, directoryCount+1, pool.clientQueryCount.Load())
 		require.Less(t, pool.queryCount.Load(), int64(nodeCount*directoryCount/8))
 		require.Less(t, time.Since(startTime), 3*directoryCount*2*roundTrip)
+	})
+}
+
+func TestNodeWithManySlotsGetsEachFactAFewTimes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nodeCount, slotCount, directoryCount, lookupCount = 120, 27, 60, 50
+		pool := newFakePool()
+		var commands sync.WaitGroup
+		for node := range nodeCount {
+			table := pool.newTable()
+			for slot := range slotCount {
+				view, random := openView(t, table, &pb.FileHints{}), rand.New(rand.NewPCG(uint64(node), uint64(slot)))
+				commands.Go(func() {
+					for range lookupCount {
+						if fact, err := view.FindFact(t.Context(), fmt.Sprint("/", random.IntN(directoryCount)), fmt.Sprint(random.IntN(groupSize)), ""); fact == nil {
+							t.Errorf("a lookup has found no fact, with the error %v", err)
+						}
+					}
+				})
+			}
+		}
+		commands.Wait()
+		query, _ := (&pb.FileQuery{Path: "/10/0"}).MarshalVT()
+		answer, err := pool.requestFromClient(t.Context(), query)
+		require.NoError(t, err)
+		copyCount := float64(pool.responseSize.Load()) / float64(nodeCount*directoryCount*len(answer))
+		t.Logf("each node has received each fact %.1f times", copyCount)
+		require.Less(t, copyCount, 3.0)
 	})
 }
 

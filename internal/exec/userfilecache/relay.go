@@ -2,13 +2,13 @@ package userfilecache
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 )
 
@@ -38,17 +38,21 @@ type Relay struct {
 
 // answerCache holds answers that are no older than invalidationCount.
 type answerCache struct {
-	id                uint64
 	invalidationCount uint32
 	answers           map[key]*cachedAnswer
 	log               []*cachedAnswer
-	size              int
+	// loggedKeys is the set of the keys of the answers in log. Concurrent queries in one directory get answers with the same facts.
+	loggedKeys map[key]bool
+	// sentLengths has the length of log at each node's last response. The node's own count would lag behind its concurrent queries.
+	sentLengths map[ids.Node]int
+	size        int
 }
 
 type cachedAnswer struct {
 	// done closes once the client has answered. encoded is nil if it has not.
 	done    chan struct{}
 	encoded []byte
+	keys    []key
 	// queryCount is guarded by the relay's mutex.
 	queryCount int
 }
@@ -59,11 +63,22 @@ func NewRelay() *Relay {
 }
 
 func newAnswerCache(invalidationCount uint32) *answerCache {
-	return &answerCache{id: rand.Uint64() | 1, invalidationCount: invalidationCount, answers: map[key]*cachedAnswer{}}
+	return &answerCache{invalidationCount: invalidationCount, answers: map[key]*cachedAnswer{}, loggedKeys: map[key]bool{}, sentLengths: map[ids.Node]int{}}
 }
 
-// AnswerQuery returns the response to a query of a Table. It blocks for the client, and while it paces the response.
-func (r *Relay) AnswerQuery(ctx context.Context, encodedQuery []byte, requestFromClient QueryFunc) ([]byte, error) {
+// logAnswer appends answer to the log, unless that has all its facts.
+func (c *answerCache) logAnswer(answer *cachedAnswer) {
+	knownCount := len(c.loggedKeys)
+	for _, k := range answer.keys {
+		c.loggedKeys[k] = true
+	}
+	if answer.keys = nil; len(c.loggedKeys) > knownCount {
+		c.log = append(c.log, answer)
+	}
+}
+
+// AnswerQuery returns the response to a query of the Table of node. It blocks for the client, and while it paces the response.
+func (r *Relay) AnswerQuery(ctx context.Context, node ids.Node, encodedQuery []byte, requestFromClient QueryFunc) ([]byte, error) {
 	query := &pb.FileQuery{}
 	if err := query.UnmarshalVT(encodedQuery); err != nil {
 		return nil, err
@@ -89,7 +104,7 @@ func (r *Relay) AnswerQuery(ctx context.Context, encodedQuery []byte, requestFro
 			return nil, ctx.Err()
 		}
 		if answer.encoded != nil {
-			return r.createResponse(ctx, query, cache, answer)
+			return r.createResponse(ctx, node, cache, answer)
 		}
 	}
 }
@@ -130,6 +145,7 @@ func (r *Relay) finishAnswer(cache *answerCache, k key, answer *cachedAnswer, en
 	cache.size += len(encoded) + keySize*len(decoded.Facts)
 	for _, fact := range decoded.Facts {
 		for _, factKey := range listFactKeys(fact) {
+			answer.keys = append(answer.keys, factKey)
 			// An answer about a directory's children does not replace the one with its filter.
 			if cache.answers[factKey] == nil || factKey.kind == pb.FileQueryKind_FILE_QUERY_KIND_CONTENT {
 				cache.answers[factKey] = answer
@@ -139,10 +155,10 @@ func (r *Relay) finishAnswer(cache *answerCache, k key, answer *cachedAnswer, en
 	return nil
 }
 
-func (r *Relay) createResponse(ctx context.Context, query *pb.FileQuery, cache *answerCache, answer *cachedAnswer) ([]byte, error) {
+func (r *Relay) createResponse(ctx context.Context, node ids.Node, cache *answerCache, answer *cachedAnswer) ([]byte, error) {
 	r.mutex.Lock()
 	if answer.queryCount++; answer.queryCount == popularQueryCount {
-		cache.log = append(cache.log, answer)
+		cache.logAnswer(answer)
 	}
 	isPaced := answer.queryCount > popularQueryCount
 	r.mutex.Unlock()
@@ -152,13 +168,10 @@ func (r *Relay) createResponse(ctx context.Context, query *pb.FileQuery, cache *
 		}
 	}
 	r.mutex.Lock()
-	backlog := cache.log
+	backlog := cache.log[cache.sentLengths[node]:]
+	cache.sentLengths[node] = len(cache.log)
 	r.mutex.Unlock()
-	batch := &pb.FileAnswerBatch{LogId: cache.id, LogLength: uint32(len(backlog))}
-	if query.LogId == cache.id {
-		backlog = backlog[min(query.LogLength, batch.LogLength):]
-	}
-	size := 0
+	batch, size := &pb.FileAnswerBatch{}, 0
 	for _, logged := range slices.Backward(backlog) {
 		if logged != answer && size+len(logged.encoded) <= maxBacklogSize {
 			batch.Answers, size = append(batch.Answers, logged.encoded), size+len(logged.encoded)

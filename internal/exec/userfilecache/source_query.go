@@ -11,7 +11,7 @@ func (v *View) MatchesModule(ctx context.Context, candidate *pb.SourceCandidate)
 	v.table.mutex.RLock()
 	sendQuery := v.table.sendQuery
 	v.table.mutex.RUnlock()
-	_, answers, err := exchangeMessages(ctx, sendQuery, &pb.FileQuery{IsPrivate: true, SourceCandidate: candidate})
+	answers, err := exchangeMessages(ctx, sendQuery, &pb.FileQuery{IsPrivate: true, SourceCandidate: candidate})
 	return err == nil && answers[0].MatchesModule
 }
 

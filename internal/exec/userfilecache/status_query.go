@@ -26,7 +26,7 @@ func (v *View) QueryStatuses(ctx context.Context, path string, query *pb.StatusQ
 	v.table.mutex.RLock()
 	sendQuery := v.table.sendQuery
 	v.table.mutex.RUnlock()
-	_, answers, err := exchangeMessages(ctx, sendQuery, &pb.FileQuery{Kind: pb.FileQueryKind_FILE_QUERY_KIND_STATUS, Path: path, IsPrivate: true, Status: query})
+	answers, err := exchangeMessages(ctx, sendQuery, &pb.FileQuery{Kind: pb.FileQueryKind_FILE_QUERY_KIND_STATUS, Path: path, IsPrivate: true, Status: query})
 	if err != nil {
 		return nil, fmt.Errorf("ask the client: %w", err)
 	}

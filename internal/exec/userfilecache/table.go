@@ -40,8 +40,6 @@ type Table struct {
 	flights            map[key]chan struct{}
 	hasRememberedFacts bool
 	invalidationCount  uint32
-	logID              uint64
-	logLength          uint32
 }
 
 // NewTable returns an empty table that asks a Relay through sendQuery.
@@ -106,17 +104,14 @@ func hasLostArtifact(fact *pb.FileFact, query *pb.FileQuery) bool {
 func (t *Table) sendQueryAndUnlock(ctx context.Context, query *pb.FileQuery) (*pb.FileFact, error) {
 	k, flight, sendQuery := getQueryKey(query), make(chan struct{}), t.sendQuery
 	t.flights[k] = flight
-	query.InvalidationCount, query.LogId, query.LogLength = t.invalidationCount, t.logID, t.logLength
+	query.InvalidationCount = t.invalidationCount
 	t.mutex.Unlock()
-	batch, answers, err := exchangeMessages(ctx, sendQuery, query)
+	answers, err := exchangeMessages(ctx, sendQuery, query)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	delete(t.flights, k)
 	if close(flight); err != nil {
 		return nil, fmt.Errorf("ask the client: %w", err)
-	}
-	if batch.LogId != 0 && (batch.LogId != t.logID || batch.LogLength > t.logLength) {
-		t.logID, t.logLength = batch.LogId, batch.LogLength
 	}
 	t.hasRememberedFacts = t.hasRememberedFacts || k == key{}
 	for _, answer := range answers {
@@ -132,17 +127,17 @@ func (t *Table) sendQueryAndUnlock(ctx context.Context, query *pb.FileQuery) (*p
 }
 
 // exchangeMessages returns at least one answer.
-func exchangeMessages(ctx context.Context, sendQuery QueryFunc, query *pb.FileQuery) (batch *pb.FileAnswerBatch, answers []*pb.FileAnswer, err error) {
+func exchangeMessages(ctx context.Context, sendQuery QueryFunc, query *pb.FileQuery) (answers []*pb.FileAnswer, err error) {
 	if sendQuery == nil {
-		return nil, nil, errClosed
+		return nil, errClosed
 	}
 	encoded, _ := query.MarshalVT() // As in EncodeMessage.
 	if encoded, err = sendQuery(ctx, encoded); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	queryCount.Inc()
 	answerBytes.Add(float64(len(encoded)))
-	batch = &pb.FileAnswerBatch{}
+	batch := &pb.FileAnswerBatch{}
 	if err = batch.UnmarshalVT(encoded); err == nil && len(batch.Answers) == 0 {
 		err = errors.New("the response has no answer")
 	}
@@ -150,5 +145,5 @@ func exchangeMessages(ctx context.Context, sendQuery QueryFunc, query *pb.FileQu
 		answers = append(answers, &pb.FileAnswer{})
 		err = DecodeMessage(batch.Answers[index], answers[index])
 	}
-	return batch, answers, err
+	return answers, err
 }

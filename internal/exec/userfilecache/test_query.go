@@ -13,7 +13,7 @@ func (v *View) SendTestQuery(ctx context.Context, query *pb.TestQuery) (*pb.Test
 	v.table.mutex.RLock()
 	sendQuery := v.table.sendQuery
 	v.table.mutex.RUnlock()
-	_, answers, err := exchangeMessages(ctx, sendQuery, &pb.FileQuery{IsPrivate: true, Test: query})
+	answers, err := exchangeMessages(ctx, sendQuery, &pb.FileQuery{IsPrivate: true, Test: query})
 	if err != nil {
 		return nil, fmt.Errorf("ask the client: %w", err)
 	} else if refusal := answers[0].Test.GetRefusal(); refusal != "" {

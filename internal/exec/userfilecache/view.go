@@ -91,7 +91,7 @@ func (v *View) RefreshDirectoryTime(ctx context.Context, fact *pb.FileFact) (*pb
 	v.table.mutex.RLock()
 	sendQuery := v.table.sendQuery
 	v.table.mutex.RUnlock()
-	_, answers, err := exchangeMessages(ctx, sendQuery, &pb.FileQuery{Kind: pb.FileQueryKind_FILE_QUERY_KIND_DIRECTORY_TIME, Path: fact.Path, IsPrivate: true})
+	answers, err := exchangeMessages(ctx, sendQuery, &pb.FileQuery{Kind: pb.FileQueryKind_FILE_QUERY_KIND_DIRECTORY_TIME, Path: fact.Path, IsPrivate: true})
 	if err != nil {
 		return nil, fmt.Errorf("ask the client: %w", err)
 	}

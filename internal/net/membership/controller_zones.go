@@ -20,18 +20,44 @@ func HasZonesForControllers(nodes []*pb.NodeStatus) bool {
 // CheckControllerZones refuses a change of the voters, given by their zones, that creates or enlarges a majority in one zone.
 // A pool that has such a majority can therefore still get out of it, one change at a time.
 func CheckControllerZones(before, after map[string]string) error {
+	if problem := describeNewMajority(before, after); problem != "" {
+		return fmt.Errorf("%s; add a controller in another zone first", problem)
+	}
+	return nil
+}
+
+// CheckFirstControllerZones refuses a new pool whose voters, given by their zones, have a majority in one zone.
+func CheckFirstControllerZones(zones map[string]string) error {
+	if problem := describeNewMajority(nil, zones); problem != "" {
+		return fmt.Errorf("%s; use three zones, or create the pool without --zone", problem)
+	}
+	return nil
+}
+
+// AreControllersSpread reports whether each voter has a zone, and those outside any one zone are a majority.
+func AreControllersSpread(zones map[string]string) bool {
+	for _, zone := range zones {
+		if _, lead := countLead(zones, zone); zone == "" || lead >= 0 {
+			return false
+		}
+	}
+	return len(zones) > 0
+}
+
+// describeNewMajority returns "" unless a zone has a majority in after, and a larger one than in before.
+func describeNewMajority(before, after map[string]string) string {
 	if len(after) < minSpreadCount {
-		return nil
+		return ""
 	}
 	for _, zone := range after {
 		if _, leadBefore := countLead(before, zone); zone != "" {
 			if names, lead := countLead(after, zone); lead > max(leadBefore, 0) {
-				return fmt.Errorf("%d of the %d controllers (%s) would be in zone %s, whose loss would stop the pool; add a controller in another zone first",
+				return fmt.Sprintf("%d of the %d controllers (%s) would be in zone %s, whose loss would stop the pool",
 					len(names), len(after), strings.Join(names, ", "), zone)
 			}
 		}
 	}
-	return nil
+	return ""
 }
 
 // countLead returns the voters in zone, and by how many they outnumber the others.

@@ -22,3 +22,8 @@ func (d *Dialer) DialVersion(ctx context.Context, target Target, version int) er
 	_, err := d.dialProtocol(ctx, target, formatProtocol(version, LaneControl))
 	return err
 }
+
+// HandleLimitedTunnels is HandleTunnels with a limit of maxTunnelCount.
+func (s *Server) HandleLimitedTunnels(offerTunnel func(node, token string) bool, maxTunnelCount int64) {
+	s.startTunnelBroker(offerTunnel, maxTunnelCount)
+}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/connectivity"
 
 	"allstop/internal/base/metrics"
@@ -33,7 +34,11 @@ var openTunnelCount = metrics.Factory.NewGauge(prometheus.GaugeOpts{
 // HandleTunnels makes the server of a controller carry tunnels. It must be called before ServeConnections.
 // offerTunnel has node call AcceptTunnel with token, or returns false if the node has no session.
 func (s *Server) HandleTunnels(offerTunnel func(node, token string) bool) {
-	broker := &tunnelBroker{offerTunnel: offerTunnel}
+	s.startTunnelBroker(offerTunnel, getMaxTunnelCount())
+}
+
+func (s *Server) startTunnelBroker(offerTunnel func(node, token string) bool, maxTunnelCount int64) {
+	broker := &tunnelBroker{offerTunnel: offerTunnel, permits: semaphore.NewWeighted(maxTunnelCount)}
 	s.services[laneTunnelCaller] = service{roles: []identity.Role{identity.RoleNode, identity.RoleController}, accept: broker.serveCaller}
 	s.services[laneTunnelCallee] = service{roles: []identity.Role{identity.RoleNode}, accept: broker.serveCallee}
 }
@@ -136,11 +141,14 @@ func readTunnelFrame(c *connection) (string, error) {
 type tunnelBroker struct {
 	offerTunnel func(node, token string) bool
 	callers     sync.Map // token -> *connection, while it waits for its node
+	// permits bounds the tunnels that wait or are open. Nodes that are only slow ask for tunnels too, up to two for each
+	// pair of them, and a controller without a free descriptor would lose its sessions.
+	permits *semaphore.Weighted
 }
 
 func (b *tunnelBroker) serveCaller(caller *connection) {
 	node, err := readTunnelFrame(caller)
-	if err != nil {
+	if err != nil || !b.permits.TryAcquire(1) {
 		caller.Close()
 		return
 	}
@@ -153,6 +161,7 @@ func (b *tunnelBroker) serveCaller(caller *connection) {
 	}
 	if _, isWaiting := b.callers.LoadAndDelete(token); isWaiting {
 		caller.Close()
+		b.permits.Release(1)
 	}
 }
 
@@ -167,6 +176,7 @@ func (b *tunnelBroker) serveCallee(callee *connection) {
 		return
 	}
 	caller := found.(*connection)
+	defer b.permits.Release(1)
 	openTunnelCount.Inc()
 	defer openTunnelCount.Dec()
 	// The end of either direction closes both connections.

@@ -23,10 +23,10 @@ type userRun struct {
 	action *actioncache.SharedAction
 	// unconfirmedResult, unless nil, is a cached result that needs confirmation. The job then runs the preprocessor instead of its command.
 	unconfirmedResult *pb.CommandResult
-	// The next four fields describe the job's last process. outputs is nil if its changes are to be discarded.
-	isSignaled, hasLeftProcesses bool
-	session                      *fileview.Session
-	outputs                      *actioncache.Outputs
+	// The next five fields describe the job's last process. outputs is nil if its changes are to be discarded.
+	isSignaled, hasLeftProcesses, hasYielded bool
+	session                                  *fileview.Session
+	outputs                                  *actioncache.Outputs
 }
 
 func (r *userRun) reportsChangesOfFailure() bool {
@@ -67,6 +67,7 @@ func (e *Executor) runOnUserFiles(ctx context.Context, job *Job) (*pb.CommandRes
 		report.Changes, report.NeedsPrefixMap = run.outputs.Changes, run.outputs.NeedsPrefixMap
 	}
 	report.HasLeftProcesses, report.StdoutSize = run.hasLeftProcesses, uint32(len(result.Stdout))
+	report.HasYielded = run.hasYielded && result.ExitCode == 0
 	result.Stdout, result.Stderr, result.Report = append(result.Stdout, result.Stderr...), nil, userfilecache.EncodeMessage(report)
 	return result, nil
 }
@@ -79,6 +80,9 @@ func (e *Executor) prepareUserRun(ctx context.Context, job *Job) (result *pb.Com
 		return nil, err
 	}
 	run.files.NodeName = e.Node.Peer.Name
+	if run.files.Hints.TestOptions.GetKeepsSlots() {
+		job.beginRunAfterYield()
+	}
 	run.action = e.Shared.Cache.NewSharedAction(e.Build, job.Request, run.files)
 	if result, job.runReason = run.action.FindResult(ctx, job.ForceReason); result != nil && !run.action.NeedsConfirmation() {
 		return result, nil
@@ -132,7 +136,7 @@ func (e *Executor) storeUserChanges(ctx context.Context, job *Job, process *comm
 	if job.lostCrash != nil {
 		run.isSignaled = job.lostCrash.IsSignal
 	}
-	run.hasLeftProcesses = process.GetExit().HasLeftProcesses
+	run.hasLeftProcesses, run.hasYielded = process.GetExit().HasLeftProcesses, process.HasYielded() && !job.IsCrashShown
 	switch {
 	case process.GetExit().IsOutputTruncated:
 		return fmt.Errorf("its output exceeds the limit of %d bytes", limits.CommandOutputSize)

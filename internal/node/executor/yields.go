@@ -43,7 +43,14 @@ func (j *Job) discardFailureAfterYield(process *command.Command, result *pb.Comm
 	if failure == "" || !process.HasYielded() || j.IsCrashShown {
 		return result, err
 	}
-	j.keepsSlots = true
-	yieldRerunCount.Inc()
+	j.beginRunAfterYield()
 	return nil, fmt.Errorf("the command %s after %w", failure, errFailedAfterYield)
+}
+
+// beginRunAfterYield makes the next run of j keep its slots, because an earlier one has failed after a yield.
+func (j *Job) beginRunAfterYield() {
+	if !j.keepsSlots {
+		j.keepsSlots = true
+		yieldRerunCount.Inc()
+	}
 }

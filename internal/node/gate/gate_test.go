@@ -210,3 +210,13 @@ func TestResumeIsAcknowledgedOnlyIfTheCoordinatorNeedsThat(t *testing.T) {
 		require.Equal(t, f.sequence, f.lastStatus.GetSequence())
 	})
 }
+
+func TestReportIsTheOnlyAnswerToAStopWithBreakpoints(t *testing.T) {
+	runClosedGateTest(t, func(t *testing.T, f *fixture) {
+		close(f.confirmation)
+		f.gate.ApplyDirective(1, &pb.Directive{Sequence: 1, Mode: pb.Mode_MODE_STOP, Breakpoints: &pb.BreakpointSet{}}, false, time.Now())
+		f.passTime(0)
+		require.Equal(t, 1, f.reportCount)
+		require.Nil(t, f.lastStatus)
+	})
+}

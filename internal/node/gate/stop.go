@@ -88,8 +88,12 @@ func (g *Gate) ApplyDirective(term ids.Term, directive *pb.Directive, hostsStep 
 	g.AdvanceStop()
 }
 
-// needsAcknowledgement is false for a plain directive to run, unless the coordinator may have to correct the clock that it has set.
+// needsAcknowledgement is false for a directive to stop, which the report acknowledges, and for a plain directive to run,
+// unless the coordinator may have to correct the clock that it has set.
 func (g *Gate) needsAcknowledgement(directive *pb.Directive) bool {
+	if directive.Mode == pb.Mode_MODE_STOP {
+		return false
+	}
 	return directive.Mode != pb.Mode_MODE_RUN || directive.Breakpoints != nil || g.config.Host.GetDelayError() > epoch.MaxClockLag/2
 }
 

@@ -67,7 +67,11 @@ func (c *Coordinator) DescribeMissingBreakpoints() string {
 	return "The breakpoints are not confirmed on " + formatNodeNames(names) + ". Threads there can pass them until they are."
 }
 
-func (c *Coordinator) confirmBreakpoints(m *member) {
+// confirmBreakpoints notes that m has applied the directive with sequence, which may have had the present breakpoints.
+func (c *Coordinator) confirmBreakpoints(m *member, sequence uint64) {
+	if m.breakpointSequence == 0 || sequence < m.breakpointSequence {
+		return
+	}
 	wasAnnounced := m.isAnnouncedSlow
 	m.hasBreakpoints, m.isAnnouncedSlow = true, false
 	if wasAnnounced && c.DescribeMissingBreakpoints() == "" {

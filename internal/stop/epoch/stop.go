@@ -147,6 +147,7 @@ func (c *Coordinator) HandleReport(node ids.Node, report *snapshot.Report, now t
 	if m == nil || !m.isAlive() || m.mode != pb.Mode_MODE_STOP || report.Sequence < m.modeSequence {
 		return
 	}
+	c.confirmBreakpoints(m, report.Sequence)
 	if m.report != nil && m.report.Sequence >= report.Sequence && m.report.UnconfirmedCount <= report.UnconfirmedCount {
 		return
 	}

@@ -44,9 +44,7 @@ func (c *Coordinator) HandleGateStatus(node ids.Node, status *pb.GateStatus, now
 	if m == nil {
 		return
 	}
-	if m.breakpointSequence != 0 && status.Sequence >= m.breakpointSequence {
-		c.confirmBreakpoints(m)
-	}
+	c.confirmBreakpoints(m, status.Sequence)
 	c.correctClock(m, status, now)
 	if !m.unprobed || m.mode != pb.Mode_MODE_PROBE || status.Sequence < m.modeSequence {
 		return

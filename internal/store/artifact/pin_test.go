@@ -139,10 +139,18 @@ func (n *testNode) reportImpairment(kind pb.ImpairmentKind) {
 func TestFullNodeKeepsItsReplicasAndGetsNoOthers(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
+	earlier := c.nodes[0].putContent([]byte("earlier"))
+	view, name := c.nodes[0].remote.getView(), digest(earlier.GetDigest())
+	placement := view.selectReplicas(name, view.resolveGroup(name, getHint(earlier).group), (*member).acceptsReplicas)
+	fourth := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return !slices.Contains(placement, view.membersByName[n.name]) })]
+	// A sync with one slow disk would otherwise give that node a spare copy.
+	fourth.updateStatus(func(status *pb.NodeStatus) { status.Record.Draining = true })
+	require.NoError(t, c.nodes[0].SyncArtifact(c.ctx, testBuild, earlier))
+	fourth.updateStatus(func(status *pb.NodeStatus) { status.Record.Draining = false })
 	c.startMaintenance()
-	earlier := c.nodes[0].syncContent([]byte("earlier"))
 	c.waitForReplicas(earlier)
 	holders := c.listHolders(earlier, testBuild)
+	require.Len(t, holders, replicaCount)
 	full := holders[1]
 	c.waitUntil("repair is complete", func() bool { return c.nodes[0].countPendingRepairs() == 0 })
 	full.reportImpairment(pb.ImpairmentKind_IMPAIRMENT_KIND_DISK)

@@ -104,6 +104,12 @@ func (r *Remote) listLikelyHolders(name digest, options readOptions) (holders []
 	} else if r.local != nil && len(holders) > 0 {
 		// The readers of a workspace file share the work of its replicas.
 		first := r.local.groups.nameHash % uint64(len(holders))
+		// With a replica in each of three zones, a node then connects to a third of the pool.
+		if self := view.membersByName[r.local.name]; self != nil {
+			if index := slices.IndexFunc(holders, func(m *member) bool { return m.domains.SharesZone(self.domains) }); index >= 0 {
+				first = uint64(index)
+			}
+		}
 		holders[0], holders[first] = holders[first], holders[0]
 	}
 	return slices.DeleteFunc(holders, func(m *member) bool { return r.isSelf(m) || m.isDead() })

@@ -63,7 +63,9 @@ type syncTask struct {
 	isOverdue bool
 	// hasSpare is set once the last missing copy has taken much longer than the others.
 	hasSpare bool
-	refusal  string
+	// isComplete is the last result of isSynced.
+	isComplete bool
+	refusal    string
 }
 
 func (t *syncTask) listTargets(states ...attemptState) (targets []*member) {
@@ -186,16 +188,21 @@ func (r *Remote) syncReplicas(ctx context.Context, replicas ...*pb.ArtifactRepli
 	var spareTimeout <-chan time.Time
 	outcomes := make(chan persistOutcome)
 	wait := waitState{progressTime: startTime}
-	for hedgedGoal := replicaCount; ; {
+	// An answer concerns only its own tasks, which in a large pool are few. The timers make all tasks due.
+	for hedgedGoal, dueTasks := replicaCount, slices.Clone(tasks); ; {
 		view := r.getView()
-		if tasks = slices.DeleteFunc(tasks, func(t *syncTask) bool { return t.isSynced(view) }); len(tasks) == 0 {
+		dueTasks = slices.DeleteFunc(dueTasks, func(t *syncTask) bool {
+			t.isComplete = t.isComplete || t.isSynced(view)
+			return t.isComplete
+		})
+		if tasks = slices.DeleteFunc(tasks, func(t *syncTask) bool { return t.isComplete }); len(tasks) == 0 {
 			if !slices.ContainsFunc(replicas, (*pb.ArtifactReplica).GetIsBackup) {
 				linger = lingerDuration
 				syncDuration.Observe(time.Since(startTime).Seconds())
 			}
 			return nil
 		}
-		if err := r.startAttempts(callContext, view, tasks, outcomes); err != nil {
+		if err := r.startAttempts(callContext, view, dueTasks, outcomes); err != nil {
 			return err
 		}
 		select {
@@ -206,6 +213,11 @@ func (r *Remote) syncReplicas(ctx context.Context, replicas ...*pb.ArtifactRepli
 			if spareTimeout == nil && slices.ContainsFunc(outcome.attempts, func(a *attempt) bool { return len(a.task.listTargets(attemptConfirmed)) == replicaCount-1 }) {
 				spareTimeout = time.After(max(spareDelayFactor*time.Since(startTime), thirdCopyDelay+expectedDuration))
 			}
+			dueTasks = dueTasks[:0]
+			for _, a := range outcome.attempts {
+				dueTasks = append(dueTasks, a.task)
+			}
+			continue
 		case <-spareTimeout:
 			for _, t := range tasks {
 				t.hasSpare = true
@@ -230,6 +242,7 @@ func (r *Remote) syncReplicas(ctx context.Context, replicas ...*pb.ArtifactRepli
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+		dueTasks = append(dueTasks[:0], tasks...)
 	}
 }
 

@@ -76,6 +76,7 @@ func (m *backupMachine) handleWrite(write *pb.EventLogWrite) *pb.EventLogWriteAc
 		ImageNumber:   c.image.GetNumber(),
 		PartialNumber: c.partial.GetNumber(),
 		PartialSize:   c.partialContent.end,
+		HasGap:        write.Image == nil && write.Offset > c.entries.end,
 	}
 }
 

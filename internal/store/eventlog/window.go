@@ -32,6 +32,8 @@ type window struct {
 	timeoutCount int           // Since the last progress.
 	// rewound is what was in flight at the first of those timeouts.
 	rewound []sentChunk
+	// gapEnd is what had been sent at the last rewind for a gap.
+	gapEnd uint64
 }
 
 type sentChunk struct {
@@ -86,6 +88,14 @@ func (w *window) getDeadline() time.Duration {
 		return never
 	}
 	return w.progressTime + minRetransmitTimeout<<min(w.timeoutCount, maxBackoffShift)
+}
+
+// rewindAfterGap sends the chunks in flight again without a timeout, since the backup has dropped one that overtook another.
+// That happens when a direct link replaces the path through the routers. The other chunks of the same window cause no second rewind.
+func (w *window) rewindAfterGap() {
+	if w.timeoutCount == 0 && w.acknowledged >= w.gapEnd {
+		w.gapEnd, w.sent, w.inFlight = w.sent, w.acknowledged, w.inFlight[:0]
+	}
 }
 
 // rewindIfExpired treats all chunks in flight as lost once the deadline has passed.

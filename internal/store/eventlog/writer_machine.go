@@ -149,6 +149,9 @@ func (m *writerMachine) handleAcknowledgement(now time.Duration, from ids.Node, 
 	if sample := r.entries.acknowledgeOffset(now, state.EndOffset); sample > 0 {
 		r.roundTrip += (min(sample, maxHedgeDelay) - r.roundTrip) / 4
 	}
+	if state.HasGap {
+		r.entries.rewindAfterGap()
+	}
 	m.advanceCommit()
 	m.trimBuffer()
 }

@@ -15,7 +15,7 @@ import (
 // CompleteRecording adds the logged state of thread to recording, which then shares memory with it.
 func CompleteRecording(recording *pb.ThreadRecording, thread *pb.ThreadImage) *pb.ThreadRecording {
 	recording.Info, recording.Entry, recording.History = thread.Info, thread.Entry, thread.History
-	recording.Attempt, recording.HasContinued = thread.Attempt, thread.HasContinued
+	recording.Attempt, recording.HasContinued = thread.Attempt, thread.ContinuationCount > 0
 	if redo := thread.Redo; redo != nil {
 		recording.Redo = &pb.LogEntryRef{Log: redo.Steps, Offset: redo.Offset}
 	}

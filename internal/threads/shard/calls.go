@@ -67,7 +67,7 @@ func (s *state) applyCall(thread *pb.ThreadImage, call *pb.CallRecord) {
 	case pb.Operation_OPERATION_CONTINUE_AS:
 		s.setCheckpoint(thread, call)
 		s.countLog(thread.History, -1)
-		thread.Entry, thread.History, thread.HasContinued = call.Request.GetContinueAs(), nil, true
+		thread.Entry, thread.History, thread.ContinuationCount = call.Request.GetContinueAs(), nil, thread.ContinuationCount+1
 		thread.CheckpointOffset, thread.CheckpointPosition, thread.Position = 0, nil, nil
 	}
 }

@@ -22,17 +22,20 @@ func (c *checker) checkHandovers(b *build) {
 			continue
 		}
 		if previous := b.snapshots[index-1].Snapshot; previous.Complete && previous.Epoch == snapshot.Epoch && previous.Revision != snapshot.Revision {
-			c.checkRule(reflect.DeepEqual(removeNodes(previous), removeNodes(snapshot)), RuleHandoverMovesOnly, entry, "%+v became %+v", *previous, *snapshot)
+			c.checkRule(isResultOfHandover(previous, snapshot), RuleHandoverMovesOnly, entry, "%+v became %+v", *previous, *snapshot)
 		}
 	}
 }
 
-// removeNodes returns snapshot without its revision and the nodes of its threads.
-func removeNodes(snapshot *dapclient.Snapshot) dapclient.Snapshot {
-	result := *snapshot
-	result.Revision, result.Threads = 0, slices.Clone(snapshot.Threads)
-	for index := range result.Threads {
-		result.Threads[index].Node = ""
+// isResultOfHandover reports whether next is previous with another revision, and other nodes for some threads.
+// The command of such a thread must wait to start again.
+func isResultOfHandover(previous, next *dapclient.Snapshot) bool {
+	expected := *previous
+	expected.Revision, expected.Threads = next.Revision, slices.Clone(previous.Threads)
+	for index := range min(len(expected.Threads), len(next.Threads)) {
+		if thread := &expected.Threads[index]; thread.Node != next.Threads[index].Node {
+			thread.Node, thread.WaitsForSlot = next.Threads[index].Node, thread.Activity == "command"
+		}
 	}
-	return result
+	return reflect.DeepEqual(&expected, next)
 }

@@ -20,14 +20,20 @@ OUTPUT_SIZES = [100, 4000, 40000, 300, 150000]
 
 COMPILE_SCRIPT = '{ sha256sum < input; yes "$1" | head -c "$2"; } > output; sha256sum < output > flushed'
 
-# The timestamps come from a descendant in a session of its own, which a stop must freeze too.
+# The timestamps come from a descendant in a session of its own, which a stop must freeze too. command_nodes.go tells it its node.
 TICK_SCRIPT = """
 exec 3<> <(:)
 start=$EPOCHREALTIME
+if [ -n "$TICK_FILE" ]; then
+    QUESTION_DIRECTORY=$TICK_FILE.nodes
+    question="$QUESTION_DIRECTORY/$(readlink /proc/self/ns/pid) $$ $start"
+    : > "$question" || exit
+    until read -r node < "$question"; do read -t 0.01 -u 3; done
+fi
 for _ in {1..40}; do
     now=${EPOCHREALTIME/[.,]/}
     echo -n "$now "
-    [ -z "$TICK_FILE" ] || echo "$THREAD $now $NODE $start" >> "$TICK_FILE"
+    [ -z "$TICK_FILE" ] || echo "$THREAD $now $node $start" >> "$TICK_FILE"
     read -t 0.02 -u 3
 done
 true
@@ -154,7 +160,7 @@ def run_collector():
 def run_ticker():
     env = {"THREAD": str(get_current_thread().id), "TICK_FILE": TICK_FILE}
     for index in range(ROUND_COUNT * ROUND_MS // 1000):
-        print("ticks", index, run_command(["setsid", "--fork", "--wait", "bash", "-c", TICK_SCRIPT], env = env | {"NODE": get_node().name}).stdout)
+        print("ticks", index, run_command(["setsid", "--fork", "--wait", "bash", "-c", TICK_SCRIPT], env = env).stdout)
 
 # A command that runs again gives another sample, which exposes a result that was shown and then lost.
 def run_sampler():

@@ -42,6 +42,8 @@ type build struct {
 	// stop and frozenLog are nil unless the session has been told of a stop, and has not asked to end it.
 	stop      *reportedStop
 	frozenLog *frozenLog
+	// deferredCuts holds the revisions with a thread whose replay has yet to end.
+	deferredCuts []*reportedStop
 	// hasReconnected is set if the session has reconnected since it last asked to end a stop.
 	hasReconnected bool
 	// stoppedDuration is the time since launchTime that the build has spent in complete stops that have ended.
@@ -173,7 +175,9 @@ func (b *build) acceptRevision(kind string, stop *debugger.Stop) {
 	snapshot := stop.GetSnapshot()
 	logEvent("EVENT %s: %s", kind, describeRevision(stop))
 	counts[fmt.Sprintf("event: %s, complete=%t", kind, snapshot.Complete)]++
-	if b.recordHits(stop); b.stop != nil {
+	// The answer to a resume or step can overtake a revision that precedes EventRunning in the session's stream. A new stream has no such revision.
+	isOvertaken := kind == "revised" && snapshot.Epoch == b.hits.endedEpoch && b.stop == nil && !b.hasReconnected
+	if b.recordHits(stop, isOvertaken); b.stop != nil {
 		b.checkRevision(stop)
 	}
 }

@@ -116,6 +116,13 @@ func (b *build) checkHandover(previous, revision *debugger.Stop) {
 	if expected, actual := describeWithoutNodes(previous), describeWithoutNodes(revision); !slices.Equal(expected, actual) {
 		reportViolation("P1 handover changed a thread", "%q became %q", expected, actual)
 	}
+	for _, thread := range revision.ListThreads(debugger.Filter{}) {
+		if before, err := previous.GetThread(thread.ID); err == nil && thread.Node != ids.ClientNode {
+			if hasMovedCommand := thread.Node != before.Node && thread.Activity == pb.Activity_ACTIVITY_COMMAND; thread.WaitsForSlot != (before.WaitsForSlot || hasMovedCommand) {
+				reportViolation("P1 handover changed a thread", "%s on %s had WaitsForSlot %t, and on %s has %t", thread.Name, before.Node, before.WaitsForSlot, thread.Node, thread.WaitsForSlot)
+			}
+		}
+	}
 }
 
 func describeWithoutNodes(revision *debugger.Stop) (descriptions []string) {

@@ -144,7 +144,7 @@ func (b *build) stepThread() {
 func (b *build) refreshStop(ctx context.Context) error {
 	stop, err := debugger.RefreshStop(ctx, b.pool.client, b.id)
 	if err == nil {
-		b.recordHits(stop)
+		b.recordHits(stop, false)
 	}
 	return err
 }

@@ -46,6 +46,8 @@ type hitObservations struct {
 	stepThread       uint32
 	stepKind         pb.StepKind
 	stepOutcomeEpoch ids.Epoch
+	// endedEpoch is that of the last stop that the session has ended.
+	endedEpoch ids.Epoch
 	// isStepLost is set once a notice has said that a failover cancelled the last step.
 	isStepLost bool
 }
@@ -59,8 +61,8 @@ func newHitObservations() hitObservations {
 	return hitObservations{passKeys: map[string]bool{}, keysByHit: map[shownHit]string{}, countedKeys: map[string]bool{}, consumedKeys: map[string]bool{}, runCounts: map[string]int{}}
 }
 
-// recordHits requires that stop repeats no hit of a stop that the session has ended.
-func (b *build) recordHits(stop *debugger.Stop) {
+// recordHits requires that stop repeats no hit of a stop that the session has ended, unless isOvertaken says that it is that very stop.
+func (b *build) recordHits(stop *debugger.Stop, isOvertaken bool) {
 	h, snapshot := &b.hits, stop.GetSnapshot()
 	// A step into spawn_thread ends in the child.
 	completesStep := func(hit *pb.Hit) bool {
@@ -90,7 +92,7 @@ func (b *build) recordHits(stop *debugger.Stop) {
 		if key != "" && !isKnown && (!h.consumedKeys[key] || mayBeLost && len(truth.runs) > runCount) {
 			h.runCounts[key], h.consumedKeys[key] = len(truth.runs), false
 		}
-		if key != "" && h.consumedKeys[key] {
+		if key != "" && h.consumedKeys[key] && (!isOvertaken || !isKnown) {
 			reportViolation("P1 repeated hit", "epoch %d shows the hit at %s, which an earlier stop has shown", snapshot.Epoch, key)
 		}
 	}
@@ -124,6 +126,7 @@ func (b *build) endStop(stop *debugger.Stop, isStep bool, send func() error) err
 	b.releaseStop()
 	err := send()
 	if h := &b.hits; err == nil {
+		h.endedEpoch = stop.GetSnapshot().Epoch
 		for _, hit := range stop.GetSnapshot().Hits {
 			key := h.keysByHit[shownHit{hit.Thread, hit.Id}]
 			h.consumedKeys[key], h.steppedKeys = true, append(h.steppedKeys, key)

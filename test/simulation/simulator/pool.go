@@ -156,7 +156,7 @@ func startPool(clientHost *kernel.Host) *pool {
 		m.runDaemon = func(ctx context.Context, dataDirectory string) error {
 			return controller.RunDaemon(ctx, controller.Config{
 				ListenAddress: m.getAddress(), DataDirectory: dataDirectory, CredentialsFile: m.getCredentialsPath(),
-				Controllers: addressesByName, Bootstrap: m.runCount == 1, Zone: m.zone,
+				Controllers: addressesByName, Bootstrap: m.runCount == 1, Zone: getControllerZone(m),
 			})
 		}
 		p.controllers = append(p.controllers, m)
@@ -226,4 +226,12 @@ func retryUntilSuccess(description string, attempt func(context.Context) error) 
 			reportViolation("P0 hang", "%s did not succeed within %v: %v", description, hangTimeout, err)
 		}
 	}
+}
+
+// getControllerZone returns no zone in a pool with two, since controllers refuse to create one with their majority in a zone.
+func getControllerZone(m *member) string {
+	if *hasGroups {
+		return m.zone
+	}
+	return ""
 }

@@ -37,6 +37,8 @@ type stoppedThread struct {
 	run *threadRun
 	// mayReplay is set if the thread has done nothing new on its node, until finishReplays has waited for it.
 	mayReplay bool
+	// process is that of the thread's node, if mayReplay is set.
+	process *kernel.Process
 }
 
 // checkRevision compares a revision of b.stop with the ground truth at the instant at which the session receives it.
@@ -76,6 +78,7 @@ func (b *build) checkRevision(revision *debugger.Stop) {
 		reportViolation("P2 inconsistent cut", "the coordinator reports %q", snapshot.CutViolations)
 	}
 	s.checkCut()
+	b.deferCutCheck()
 }
 
 func (s *reportedStop) checkCut() {
@@ -95,7 +98,7 @@ func (b *build) newStoppedThread(thread *debugger.Thread) stoppedThread {
 		return stoppedThread{Thread: thread, run: run}
 	}
 	counts["threads stopped with nothing new since a replay"]++
-	return stoppedThread{Thread: thread, mayReplay: true}
+	return stoppedThread{Thread: thread, mayReplay: true, process: node.process}
 }
 
 func (b *build) findRunOnNode(thread *debugger.Thread) *threadRun {
@@ -170,7 +173,7 @@ func (b *build) checkFailureDetection(node *member) {
 }
 
 // checkThreadMayRun is called at each event of a thread. Of a stopped thread, only two kinds of runs may have events:
-// a replay that no debugger has waited for, and an earlier run on a node that has been declared dead.
+// a replay up to the position that the stop shows, and an earlier run on a node that has been declared dead.
 func (b *build) checkThreadMayRun(run *threadRun, event string, isReplay bool) {
 	if b.stop == nil {
 		return

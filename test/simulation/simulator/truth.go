@@ -46,7 +46,7 @@ func (b *build) getThread(name string) *threadTruth {
 }
 
 // beginRun is called by the thread, on its node.
-func (b *build) beginRun(name string) *threadRun {
+func (b *build) beginRun(name string, isInReplay bool) *threadRun {
 	thread := b.getThread(name)
 	run := &threadRun{build: b, thread: thread, process: kernel.GetProcess()}
 	if len(thread.runs) > 0 && thread.runs[len(thread.runs)-1].process != run.process {
@@ -55,12 +55,15 @@ func (b *build) beginRun(name string) *threadRun {
 	if !run.process.IsKilled {
 		thread.runs = append(thread.runs, run)
 	}
-	run.recordEvent("start", "")
+	run.recordEvent("start", "", isInReplay)
 	return run
 }
 
-func (r *threadRun) recordEvent(kind, detail string) {
+func (r *threadRun) recordEvent(kind, detail string, isInReplay bool) {
 	logDetail("build %d %s: %s %s", r.build.id, r.thread.name, kind, detail)
+	if !isInReplay && !r.process.IsKilled {
+		r.build.checkReplayEnd(r, kind+" "+detail)
+	}
 	switch kind {
 	case "spawn":
 		r.children = append(r.children, detail)

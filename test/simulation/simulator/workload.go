@@ -43,12 +43,12 @@ func installWorkload() {
 	getText := func(value starlark.Value) string { return string(value.(starlark.String)) }
 	for name, call := range map[string]func(*starlark.Thread, starlark.Tuple) starlark.Value{
 		"begin_run": func(thread *starlark.Thread, arguments starlark.Tuple) starlark.Value {
-			thread.SetLocal(runKey, buildsByNonce[arguments[0].String()].beginRun(getText(arguments[1])))
+			thread.SetLocal(runKey, buildsByNonce[arguments[0].String()].beginRun(getText(arguments[1]), isReplaying(thread)))
 			delayReplay(thread, 2)
 			return starlark.None
 		},
 		"observe": func(thread *starlark.Thread, arguments starlark.Tuple) starlark.Value {
-			thread.Local(runKey).(*threadRun).recordEvent(getText(arguments[0]), getText(arguments[1]))
+			thread.Local(runKey).(*threadRun).recordEvent(getText(arguments[0]), getText(arguments[1]), isReplaying(thread))
 			delayReplay(thread, 32)
 			return arguments[len(arguments)-1]
 		},
@@ -82,10 +82,12 @@ func installWorkload() {
 	}
 }
 
+// isReplaying reports whether the node counts the present statement of thread as part of a replay, which alone ignores that limit.
+func isReplaying(thread *starlark.Thread) bool { return guard.GetMeter(thread).IgnoresThreadLimit() }
+
 // delayReplay slows one in interval calls of a replaying thread, so that stops find it there although computation takes no virtual time.
 func delayReplay(thread *starlark.Thread, interval int) {
-	// Only a replay ignores that limit.
-	if guard.GetMeter(thread).IgnoresThreadLimit() && rand.N(interval) == 0 {
+	if isReplaying(thread) && rand.N(interval) == 0 {
 		counts["replays delayed"]++
 		time.Sleep(rand.N(maxReplayDelay))
 	}

@@ -107,6 +107,10 @@ func (r *CrashRecorder) HandleExit(stop tracing.Stop) (isHeld bool) {
 	}
 	message, err := unix.PtraceGetEventMsg(stop.TID)
 	exit := unix.WaitStatus(message)
+	// The SIGSYS with which a seccomp filter kills a process causes no stop for HandleSignal.
+	if exit.Signaled() && IsCrashSignal(exit.Signal()) {
+		r.mayHaveCrashed.Store(true)
+	}
 	if err != nil || !exit.Exited() || exit.ExitStatus() == 0 {
 		return false
 	}

@@ -14,6 +14,11 @@ import (
 // actions for them, and the supervisor survives them until its socket closes.
 func handleInterruptions() {
 	signal.Notify(make(chan os.Signal, 1), unix.SIGINT, unix.SIGTERM, unix.SIGHUP)
+	// The supervisor of a console command is briefly in the foreground group, and would miss the SIGCONT after a Ctrl-Z.
+	// Commands inherit an ignored SIGTSTP, which signal.Ignored does not report.
+	if !kernel.HasSignal(kernel.ReadThreadStatus(os.Getpid()), "SigIgn:", unix.SIGTSTP) {
+		signal.Notify(make(chan os.Signal, 1), unix.SIGTSTP)
+	}
 }
 
 // prepareTracing answers the PrepareRequest of an in-place command, which precedes the start only if the command has an observer.

@@ -64,7 +64,11 @@ func (h *helper) beginJob(request *PrepareRequest, streams []*os.File) *job {
 		j.streams = streams
 	}
 	if request.AwaitsOutputEnd {
-		j.streams, j.outputReaders = streams[:2], streams[2:]
+		readerEnd := len(streams)
+		if request.HasStdin {
+			readerEnd--
+		}
+		j.streams, j.outputReaders = slices.Concat(streams[:2], streams[readerEnd:]), streams[2:readerEnd]
 	}
 	go j.superviseCommand()
 	return j
@@ -127,7 +131,7 @@ func (j *job) superviseCommand() {
 		reply = j.awaitEnd()
 	}
 	reply.HasEnded = true
-	reply.IsUnusable = reply.HasSurvivors || reply.HasDaemons || j.request.ProcessGroupID != 0 || j.limits.applyLimits() != nil
+	reply.IsUnusable = reply.HasSurvivors || reply.HasDaemons || j.request.leavesSession() || j.limits.applyLimits() != nil
 	if j.IsInPlace && j.preparation.NeedsWatcher && !reply.IsUnusable && reply.Error == "" {
 		// A thread cannot remove its filter.
 		launcher.Close()

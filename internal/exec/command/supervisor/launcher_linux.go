@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -54,7 +55,14 @@ func (j *job) startProcess() (pid int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	if request.Convention == pb.ProcessConvention_PROCESS_CONVENTION_CTEST {
+	if request.GroupLeaderPID != 0 {
+		// Job control would stop this group at its first use of the terminal, so the test has none.
+		if err := detachTerminal(); err != nil {
+			return 0, err
+		}
+		attributes.Sys.Pgid = request.GroupLeaderPID
+		j.groupLeaderPID.Store(int64(request.GroupLeaderPID))
+	} else if request.Convention == pb.ProcessConvention_PROCESS_CONVENTION_CTEST && !j.IsInPlace {
 		if attributes.Sys.Pgid, err = createGroupLeader(); err != nil {
 			return 0, fmt.Errorf("create a process group: %w", err)
 		}
@@ -73,7 +81,7 @@ func (j *job) startProcess() (pid int, err error) {
 			return 0, err
 		}
 	}
-	if request.ProcessGroupID != 0 {
+	if request.leavesSession() {
 		// The group may be orphaned, as in a CI job. If a member exits whose parent is in another group of the same session, while
 		// another member is stopped, the kernel sends SIGHUP to the whole group. The supervisor therefore leaves the session after
 		// the fork. It joins the group first, because setsid fails for the leader of a group.
@@ -137,10 +145,11 @@ func resolveProgram(request *PrepareRequest) (string, error) {
 	}
 	searchPath := FindSearchPath(request.Env)
 	for _, directory := range filepath.SplitList(searchPath) {
-		if !filepath.IsAbs(directory) {
-			directory = filepath.Join(request.WorkPath, directory)
+		// filepath.Join would remove "x/..", which names another directory if x is a link.
+		path := cmp.Or(directory, ".") + "/" + name
+		if !filepath.IsAbs(path) {
+			path = request.WorkPath + "/" + strings.TrimPrefix(path, "./")
 		}
-		path := filepath.Join(directory, name)
 		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Mode()&0o111 != 0 {
 			return path, nil
 		}

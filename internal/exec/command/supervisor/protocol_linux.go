@@ -35,14 +35,20 @@ type Request struct {
 }
 
 // PrepareRequest is accompanied by the descriptors of stdout and stderr, and then by that of stdin or, with
-// AwaitsOutputEnd, by the reading end of each of their pipes.
+// AwaitsOutputEnd, by the reading end of each of their pipes. With HasStdin, stdin follows those.
 type PrepareRequest struct {
 	Priority kernel.Priority
 	// AwaitsOutputEnd makes the command last until no process has stdout or stderr open.
 	AwaitsOutputEnd bool
+	// HasStdin needs AwaitsOutputEnd.
+	HasStdin bool
+	// GroupLeaderPID, unless 0, leads a group without other members, which the first process of an in-place CTest test joins.
+	// The supervisor then gives up its controlling terminal, also for later commands.
+	GroupLeaderPID int
 	// ProcessGroupID is the process group that the first process joins, or 0 for a new group. If
-	// it is not 0, the supervisor leaves its session and cannot be reused.
+	// it is not 0, the supervisor leaves its session and cannot be reused, unless HasJobControl says that the group is not orphaned.
 	ProcessGroupID int
+	HasJobControl  bool
 	Argv, Env      []string
 	Directory      Directory
 	// WorkPath is the working directory, as the command sees it.
@@ -72,6 +78,8 @@ type PrepareRequest struct {
 	// Session is nil for a command of a build.
 	Session *SessionView
 }
+
+func (r *PrepareRequest) leavesSession() bool { return r.ProcessGroupID != 0 && !r.HasJobControl }
 
 // Reply answers a Config or a Request, or reports the end of a command.
 type Reply struct {

@@ -23,6 +23,9 @@ func (j *job) handleSignalRequest(request SignalRequest) {
 			_ = unix.Kill(pid, request.Signal) // It may have exited.
 		}
 	} else if request.Signal != 0 && (!request.EndsWithFirstProcess || !j.isFirstReaped.Load()) {
+		if request.ReachesSharedGroup {
+			j.signalSharedGroup(request.Signal)
+		}
 		j.signalProcessGroup(request.Signal)
 		// A command in the background of the user's terminal is stopped by job control once it uses that terminal.
 		if j.request.Convention != pb.ProcessConvention_PROCESS_CONVENTION_MESON {
@@ -41,6 +44,16 @@ func (j *job) awaitDescendants() {
 	}
 }
 
+// signalSharedGroup spares the members of that group which do not belong to the command.
+func (j *job) signalSharedGroup(signal unix.Signal) {
+	if wakeup.IsClosed(j.done) {
+		return
+	}
+	for _, pid := range listDescendantsInGroup(j.request.ProcessGroupID) {
+		_, _ = unix.Kill(pid, signal), unix.Kill(pid, unix.SIGCONT) // It may have exited.
+	}
+}
+
 func (j *job) signalProcessGroup(signal unix.Signal) {
 	if groupID := int(j.groupLeaderPID.Load()); groupID != 0 && !wakeup.IsClosed(j.done) && hasDescendantInGroup(groupID) {
 		_ = unix.Kill(-groupID, signal) // The group may have ended.
@@ -50,12 +63,17 @@ func (j *job) signalProcessGroup(signal unix.Signal) {
 	}
 }
 
-func hasDescendantInGroup(groupID int) bool {
+func hasDescendantInGroup(groupID int) bool { return len(listDescendantsInGroup(groupID)) > 0 }
+
+// listDescendantsInGroup returns each pid once.
+func listDescendantsInGroup(groupID int) (pids []int) {
 	threads, _ := kernel.ListDescendantThreads(os.Getpid()) // killDescendants ends what a failed listing has missed.
-	return slices.ContainsFunc(threads, func(thread kernel.ThreadStatus) bool {
-		id, err := unix.Getpgid(thread.PID)
-		return err == nil && id == groupID
-	})
+	for _, thread := range threads {
+		if id, err := unix.Getpgid(thread.PID); err == nil && id == groupID && !slices.Contains(pids, thread.PID) {
+			pids = append(pids, thread.PID)
+		}
+	}
+	return pids
 }
 
 // isProcessIDUsed reports whether a process has pid. No new process gets the id of a group that still has a member.

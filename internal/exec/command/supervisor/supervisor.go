@@ -43,6 +43,8 @@ type SignalRequest struct {
 	Signal syscall.Signal
 	// IsForFirstProcess sends Signal to the first process instead of the group.
 	IsForFirstProcess bool
+	// ReachesSharedGroup also sends Signal to each process of the command that is in the group PrepareRequest.ProcessGroupID.
+	ReachesSharedGroup bool
 	// AwaitsDescendants makes the command last until all of its processes have exited.
 	AwaitsDescendants bool
 	// EndsWithFirstProcess makes the command end once its first process has exited, even if another one has its output open.

@@ -88,7 +88,7 @@ func (t *Tracer) resumeThreadLocked(stop Stop) bool {
 	case t.follower.IsFollowing(stop.TID) && t.writes.beginContinuation(stop, t.follower), resumption == ResumeUntilSystemCall, t.watch.stopsAtSystemCalls(stop.TID):
 		request = unix.PTRACE_SYSCALL
 	}
-	_ = CallPtrace(request, stop.TID, stop.GetPendingSignal()) // This fails if the thread has been killed.
+	_ = CallPtrace(request, stop.TID, stop.getSignalToDeliver()) // This fails if the thread has been killed.
 	return true
 }
 

@@ -288,7 +288,7 @@ func (t *Tracer) endStopLocked(stop Stop) {
 		t.follower.ForgetThread(stop.TID)
 		delete(t.detachingTIDs, stop.TID)
 	}
-	_ = CallPtrace(request, stop.TID, stop.GetPendingSignal()) // This fails if the thread has been killed.
+	_ = CallPtrace(request, stop.TID, stop.getSignalToDeliver()) // This fails if the thread has been killed.
 }
 
 // HoldStops keeps each stopped thread stopped until ReleaseStops.

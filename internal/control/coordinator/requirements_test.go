@@ -1,0 +1,66 @@
+package coordinator
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/base/pb"
+	"allstop/test/harness/knownbug"
+)
+
+// newLabeledPool returns a pool whose one shard needs the labels that only its owner has, and that shard's backups.
+func newLabeledPool(t *testing.T) (pool *testPool, owner *pb.NodeStatus, backups []*pb.NodeStatus) {
+	pool = newTestPool(8, 1)
+	owner = pool.nodes[0]
+	owner.Record.Labels = map[string]string{"os": "linux"}
+	pool.placeThreads(owner.Record.Labels, 1)
+	for _, backup := range pool.shards[0].Active.Backups {
+		backups = append(backups, pool.findNode(backup))
+	}
+	require.Len(t, backups, backupCount)
+	return pool, owner, backups
+}
+
+// killAndRepair declares nodes dead, and returns the error of the build after the repair and unrecoverableTimeout.
+func (p *testPool) killAndRepair(nodes ...*pb.NodeStatus) (fatalError string) {
+	for _, node := range nodes {
+		node.Health = healthDead
+	}
+	for range 2 {
+		p.repairShards(false)
+		p.reportReady()
+	}
+	p.now = p.now.Add(unrecoverableTimeout)
+	return p.repairShards(false).fatalError
+}
+
+func TestLastNodeWithALabelRepairsALogBeforeItLeaves(t *testing.T) {
+	pool, owner, backups := newLabeledPool(t)
+	leavingNode := backups[0]
+	leavingNode.Record.Labels, leavingNode.Record.Draining = owner.Record.Labels, true
+	require.Empty(t, pool.killAndRepair(owner, backups[1]))
+	require.Empty(t, pool.killAndRepair(leavingNode))
+
+	restartNode(owner)
+	require.Empty(t, pool.killAndRepair())
+	require.Same(t, owner.Record.Peer, pool.shards[0].Active.Owner)
+}
+
+func TestDrainedNodeWithoutACopyRecoversNoShard(t *testing.T) {
+	pool, owner, backups := newLabeledPool(t)
+	drainedNode := backups[0]
+	drainedNode.Record.Labels, drainedNode.Record.Draining = owner.Record.Labels, true
+	require.Empty(t, pool.killAndRepair())
+	require.NotContains(t, pool.shards[0].Active.Backups, drainedNode.Record.Peer)
+
+	require.Empty(t, pool.killAndRepair(owner))
+	require.Same(t, owner.Record.Peer, pool.shards[0].Current.Owner)
+}
+
+func TestLogIsRepairedWhileAllNodesWithItsLabelsAreDown(t *testing.T) {
+	pool, owner, backups := newLabeledPool(t)
+	require.Empty(t, pool.killAndRepair(owner))
+	require.Empty(t, pool.killAndRepair(backups[0]))
+	knownbug.ExpectFailure(t, "groups-2", "", pool.killAndRepair(backups[1]))
+}

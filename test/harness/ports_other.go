@@ -1,7 +1,0 @@
-//go:build !linux
-
-package harness
-
-import "testing"
-
-func holdAddress(testing.TB, string) {}
