@@ -32,12 +32,12 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | A small rebuild runs on the client without asking the cache, even after a switch of branches. | [ninja-pool](ninja-pool.md#where-an-edge-ends-first) |
 | Without a cgroup, a local process that `sudo` has started cannot be frozen, so the stop stays partial. | [in-place-commands](in-place-commands.md#left-open) |
 | A process that its own command traces can get `EINTR` from the recording. ARM64 is untested. | [transparent-recording](transparent-recording.md#left-open) |
-| Stops are partial while the threads of a failed node replay, which takes longer with a long history. | [slow-nodes](slow-nodes.md#not-built) |
 | The first step back in a long history waits for a whole rerun. | [reverse-execution](reverse-execution.md#the-first-step) |
 | A few Starlark operations on huge values have no safe point. | [runaway-threads](runaway-threads.md#what-remains) |
 | On a host that stalls processes for over 150 ms, storms split and their tests fail. The signal freezer can then also seize a process just as LeakSanitizer needs it. | [test-reliability](test-reliability.md#injected-stalls-instead-of-busy-loops) |
 | A partial stop just after a failover lacks the threads of a node that has not answered, and says so. | [K1](bugs/K1.md) |
-| Synced artifacts have no quota. | [command-limits](command-limits.md#what-remains) |
+| A running build can exceed its owner's quota of stored bytes. | [people-before-ci](people-before-ci.md#left-open) |
+| Tracing limits a Make to about 110 small recipes a second. | [make](make.md#the-cost-of-tracing) |
 
 ## Threads and nodes
 
@@ -156,11 +156,13 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [black-box-audit](black-box-audit.md) | The independent check of the interface |
 | [second-audit](second-audit.md) | The independent check of Ninja builds, the cache, native inspection and replay |
 | [third-audit](third-audit.md) | The independent check of local edges, the shared cache, tests and upgrades |
+| [final-promise-check](final-promise-check.md) | The independent check of stops, hits, messages and artifacts under group failures |
 | [outside-assumptions](outside-assumptions.md) | The code against the documents that it relies on |
 | [one-concept-once](one-concept-once.md) | Directory names that a reader guesses, one cache of digests, and why two manifests remain |
 | [design-review](design-review.md) | The review of structure and vocabulary |
 | [test-reliability](test-reliability.md) | Intermittent test failures and their causes |
 | [intermittent-tests](intermittent-tests.md) | Why full runs failed one test each, and how CI schedules tests |
+| [new-user-and-upgrades](new-user-and-upgrades.md) | The manual followed by a new user, and upgrades with the released binaries |
 | [suite-time](suite-time.md) | The time of `go test ./...` on two cores |
 
 ## Superseded
@@ -190,14 +192,18 @@ These describe designs that have been replaced. Their measurements explain why.
 | [watched-commands](watched-commands.md) | Every command is watched for shortages |
 | [values-of-the-client](values-of-the-client.md) | A test sees the owners, link counts and inodes of its client |
 | [review-of-watched-commands](review-of-watched-commands.md) | Ordinary programs under the watch, and a review of what was called impossible |
+| [review-of-late-fixes](review-of-late-fixes.md) | The tracing of Make against plain Make, expanded paths of excluded files, and a step into a continuation |
 | [undecidable-cases](undecidable-cases.md) | What a pool or a stop cannot know |
 | [declared-pool-history](declared-pool-history.md) | A pool's history is declared |
+| [ends-of-the-rules](ends-of-the-rules.md) | How each of 52 wrong answers ended, the lines that this took, and real projects |
+| [tests-on-nodes](tests-on-nodes.md) | What a test gets on a node, and when it moves to the client |
 | [ending-a-test](ending-a-test.md) | One routine ends a test |
 | [unobserved-copies](unobserved-copies.md) | Copies of excluded files by Ninja, a configuration or another build |
 | [exclusion](exclusion.md) | Exclusion: two rules in place of searches and scanners |
 | [frozen-log-and-two-clocks](frozen-log-and-two-clocks.md) | A frozen log, two clocks and one budget for a stop |
 | [published-artifacts](published-artifacts.md) | A record publishes an artifact, and a pin does not |
 | [handover](handover.md) | Threads leave a live node without a gap |
+| [group-checks](group-checks.md) | Fault checks made strict again, and another checker's record of failures in groups |
 | [group-failures](group-failures.md) | Copies that survive two nodes, a zone or all spot nodes |
 | [group-remainders](group-remainders.md) | Zones of controllers, the last waits, and failures in groups on a quiet host |
 | [log-quorums](log-quorums.md) | Where event logs live |
@@ -220,9 +226,11 @@ These describe designs that have been replaced. Their measurements explain why.
 | [compiler-launchers](compiler-launchers.md) | Observing compilations behind `ccache`, `distcc` and `sccache` |
 | [rebuild-rules](rebuild-rules.md) | Two rules for rebuilds |
 | [thread-states](thread-states.md) | Explicit states of a thread |
+| [zone-enforcement](zone-enforcement.md) | Zones of a new pool, and of routers |
 | [zone-loss-on-machines](zone-loss-on-machines.md) | The loss of a zone on separate machines, and stops there beside the release |
 | [make](make.md) | Make as one build: scripts in `PATH`, and a jobserver with loans |
 | [path-maps](path-maps.md) | Prefix maps for a team's cache |
+| [stop-phases](stop-phases.md) | Where a stop spends its time on two-core machines, and the designs against that |
 | [stops-on-300-machines](stops-on-300-machines.md) | Stops beside the bare barrier and the release, on separate machines |
 | [distant-engineer](distant-engineer.md) | The round trips of a debugger and of a build at 150 ms |
 | [listing-cost](listing-cost.md) | What a listing of stacks waits for: native frames, not JSON |

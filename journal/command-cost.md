@@ -96,3 +96,22 @@ libarchive without its tests, as CPU time over Ninja's, in three alternating run
 
 In a run of the quick tests on two cores, as a user other than root, a supervisor outlived its killed agent. Its first process was a zombie, and a `SIGCHLD` sent by hand ended the supervisor at once.
 Where the signal was lost is unknown; the agent was that process's tracer. The supervisor blocks in `wait4` again, so a command's cost is up to 0.7 ms above the figures here. `TestExitIsSeenWithoutASignal` uses a child without an exit signal.
+
+## An independent test
+
+Two changes gave other results than 814fc310. Both are fixed, each with a test.
+
+- **Without its shell, a compiler was another program** if `PATH` had `link/../bin` or `missing/../bin`, because the node removed `x/..` from the text. The classifier did the same, and so took a wrapper in that directory for a known tool. Both now resolve it as the kernel does.
+- **A core file became an output** if a seccomp filter had killed the process, since the tracer sees no signal then. The status at the exit now counts too.
+
+Eighteen other compilations equalled Ninja's: relative, empty, unexecutable and broken entries of `PATH`, a script without `#!`, a missing program, an error, an assignment, `exec`, a comment, and a build directory behind a link.
+No wrong result or cache entry followed from a large header that was damaged through a mapping with its time restored, or in the disk image below the page cache and then evicted, nor from a damaged copy in a test's layer.
+Tests that call `unshare` ran on the client and passed, and `..` did not leave the new root. A test of bubblewrap ran on the client for another reason, so it showed nothing.
+
+## Beside the peers
+
+The table in the manual is from `bench/command-cost ALLSTOP --rounds 1 --rows ninja distcc icecc allstop allstop-warm ccache ccache-warm allstop-local`, with `--files 600`, and with `--project` and `-DCMAKE_BUILD_TYPE=Release -DBUILD_TESTING=OFF` for libuv.
+In the third run of 19e78280 the machine waited 55 s for its host, and that run has most of the upper bounds. For libuv, Allstop added 93, 125 and 108 ms to each object, distcc 37, 20 and 36, Icecream 80, 66 and 67, and 814fc310 126, 142 and 103. So a real file, with its headers, gains less than a trivial one.
+
+The rows of Bazel (`allstop-bazel` and `other-bazel`, at 514f9cea) ran on a host with a load of about 40, on which `ninja` alone took 21.7, 19.1 and 10.7 s of CPU time. Against the `ninja` of the same round, Allstop added 49, 48 and 49 ms, and Buildbarn 18, 9 and 17.
+Buildbarn (bb-remote-execution 13313e6) had three workers with two slots each, and neither TLS, a sandbox nor a record of the files outside the input root. It refuses Bazel 7, so both rows used Bazel 9.0.0.

@@ -41,3 +41,8 @@ The first and last rows alternated. Each debugger figure is the median of three 
 - Attaching to a Ninja build also downloads its targets and manifests. That was not measured.
 
 The tests make a fake server withhold one answer until the other request has arrived, so they count round trips without a clock: `round_trips_test.go` in `client` and `debugger`.
+
+## An independent test
+
+It found nothing. A small rebuild without a build was tried with an error, `--env`, `--map-paths`, `--targets-only` and `--share`. An object that it compiled from an excluded header stayed off the nodes in later builds with `--label`.
+`--json`, `--detach`, `--label` and `allstop debug` still submitted a build, and a breakpoint on its rule stopped. The locals of a stop were right after `restart`, a reverse step, a step and a change of thread. All of this ran on loopback, without a delay.

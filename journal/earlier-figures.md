@@ -76,3 +76,40 @@ At 575ed13, a workspace of 30,000 files of 4 KB uploaded in 13 s, and in 5 s whe
 | fmt, 0.1 s | 7.2–8.1 | 10.4–11.4 | 1.21–1.23 |
 
 A run costs 0.1 s, and each file system call 20 µs. The [journal](test-runner.md#seven-suites-on-a-quiet-machine) discusses the misses. Verdicts were equal, except where Mbed TLS's tests race under `ctest -j8`.
+
+## On a shared pool
+
+The target is a p99 of 150 ms, with 99.9% of stops complete, and every attach within 1 s. Each row is one run of `bench pool --config FILE` with 40 builds and 40 debug sessions, at commit 2a58126, unless it says otherwise. Times are in milliseconds, and include the incomplete stops.
+All builds had the right result, and no healthy node was declared dead.
+
+| Traffic | p50 / p99 | Incomplete stops | Slowest attach |
+|---|---|---|---|
+| Mixed, for 60 s from a cold start | 81 / 208 | 4 of 1,413 | 1,325 |
+| `--traffic messages`, for 60 s, beside a graph of 4,000 jobs | 77 / 202 | 5 of 1,477 | 740 |
+| The same with `--load 2`, for 30 s | 92 / 224 | 0 of 732 | 1,067 |
+| Mixed, while a machine is destroyed and the Raft leader is killed | 75 / 246 | 37 of 1,440, of which 35 lacked that machine | 771 |
+
+The Pool meets the requirement, and misses the target, the share of complete stops and the time of an attach.
+
+## The cost of a command at a4c98da1
+
+`bench/command-cost ALLSTOP --files 800` runs the client and three servers on six cores of an idle Host. These are three alternating runs of each version, in ms of CPU time that a tool adds to each command. A trivial compilation itself takes 18–24 ms. All objects of Allstop equalled Ninja's.
+
+| # | Measure | 814fc310 | a4c98da1 | Peer | Target |
+|---|---|---|---|---|---|
+| 28 | A trivial compilation on the pool | 41–52 | 27, 29, and 42 in a run that waited for its host | distcc 13–17 | 7, and half of the peer: missed |
+| 28 | An empty test on the pool, beyond `ctest` | 16–23 | 17–22 | | 7: missed |
+| 28 | A trivial Bazel action, without Bazel's server; on a busy Host (d7de4ab8) | | 42, beside 28 through Ninja | | 7: missed |
+| 14 | A trivial compilation without a pool | None | 13–21 | | 5% of the build: missed |
+| 14 | Seconds for the 800 files from a warm cache | 0.86–0.96 | 0.63–0.92 | `ccache` 0.60–0.86 | Half: missed |
+
+libarchive's 262 objects, on a busy Host, took 1.18–1.31 times Ninja's CPU time on the pool, and 0.89–1.06 times with distcc (d7de4ab8). The [journal](command-cost.md) has the profile.
+
+## One build on separate machines
+
+| Setup | Commit | Command | Hit to `stopped`: p50 / p99 / max | `continue` to `stopped`, on one clock | Target p99 |
+|---|---|---|---|---|---|
+| Fleet, with four routers | c90acd74 | `bench storms --config FILE --compilers 600 --storms 80 --warmup-ms 4000` | 43–51 / – / 96–123 | 61–66 / – / 131–185 | 50: missed |
+| 300 machines of the Pool, as busy as Fleet's; 1,000 storms | 2a58126 | `bench storms --config FILE --compilers 600` | 43 / 136 / 248 | 61 / 249 / 260 | 50: missed |
+
+Rows with ranges are three runs, alternating between the two commits; 80 storms or fewer give no p99. One machine failed by itself during the run of 2a58126. In that run, 31 of 2,017 stops were incomplete, and 57 held only part of a storm. The other runs had neither.

@@ -5,6 +5,7 @@
 **Rule.** Once the nodes in service are in three zones, a change of the controllers is refused if it creates or enlarges a majority of three or more voters in one zone. A failed controller can always be removed.
 
 [The first design](group-failures.md#decisions) refused nothing, because a replacement passes through a state with two of four voters in one zone. That is no majority, so this rule admits it, and refuses only the removal of the wrong one.
+[A later rule](zone-enforcement.md) replaced the table's choices for a new pool and for routers.
 
 | Question | Chosen | Rejected, on paper |
 |---|---|---|
@@ -31,7 +32,7 @@ Standing still is the least deviation: every other nondecreasing sequence is fur
 A revision never changes. And a new one needs a failure, a handover or a `refresh`, which programs rely on when they inspect twice. The console says when a refresh will help.
 
 **Review by an independent model.** core-15 holds. The two runs look alike to the node, and need different readings. The only safe side is a controller's answer to each reading, which breaks the promise that builds outlast an outage.
-groups-1 does not hold. A sleep and a crash look alike only until the wake, and need different answers only after it, when the console already tells them apart. What prevents the fix is the rule for revisions, which is a choice. Its row is open again.
+groups-1 does not hold. A sleep and a crash look alike only until the wake, and need different answers only after it, when the console already tells them apart. What prevents the fix is the rule for revisions, which is a choice. Its row was open again, until that rule turned out to be [part of the specified interface](bugs/groups-1.md).
 
 ## Measurements on a quiet host
 
@@ -64,10 +65,19 @@ In the logs of two runs on the shared host, 199 of 200 shards were recovered wit
 A departure took 0.4 to 0.9 s at the median, and at most 2.7 s. With a kill every 2 s and a verdict after 4 s, most stops must lack a node. The two partial stops beside drains were in runs whose processors waited 33 and 77 s for their host; their nodes were not recorded.
 One more run of the second row, on eight shared cores at a load average of 130 to 220, had no partial stop in 132. The earlier ones therefore did not recur, and the host's load remains their likely, but unproved, cause.
 
+Six later runs of d2ed3bd1, with three pools on the machine and departures for 20 s on 12 cores, add the last fault of the first measurements, a restart of 10% with `drain`:
+
+| Fault | Failed builds; Ninja builds | Stops |
+|---|---|---|
+| 10% drained and replaced every 5 s | 0 of 47; 0 of 60 | 1 of 500 partial, none with a `lost` thread |
+| `SIGTERM` every 2 s | 0 of 48; 0 of 68 | 0 of 490 partial |
+| A zone of 20 | None | The paused build complete after 4.0 to 5.7 s, a new stop after 4.1 to 5.3 s, and the later ring after 4.6 to 5.9 s |
+
 ## Rows
 
 | Row | End | Test |
 |---|---|---|
+| Zones of a new pool and of routers | [Enforced](zone-enforcement.md) | `TestNewPoolNeedsAMajorityOfControllersOutsideEachZone`, `TestSecondRouterOfAZoneWaitsForOneInAnotherZone` |
 | Zones of controllers | Fixed for changes of members | `TestControllersCannotGatherInOneOfThreeZones`, `TestNoChangeOfControllersGivesAZoneALargerMajority` |
 | Loss of all dedicated routers | No change | `TestDedicatedRoutersCarryMessagesAndMayFail` |
 | Repair of a release's copies | No change | `TestReleasedArtifactsLeaveTheirOnlyFailureDomain` |
@@ -75,4 +85,4 @@ One more run of the second row, on eight shared cores at a load average of 130 t
 | Variables during a replay | Fixed | `TestQueryWaitsWhileAReplayAdvances` |
 | `refresh` after the loss of all nodes | Fixed | `TestStopCanBeOpenedAfterAllNodesAreLost` |
 | core-15 | Impossible, checked by an independent model | `TestTimeNeverDecreasesForAThreadThatRanThroughAStop` |
-| groups-1 | Open, as long as the rule for revisions stands | `TestRefreshCompletesAStopOnceItsClientHasWoken` |
+| groups-1 | No bug: the interface prescribes it | `TestRefreshCompletesAStopOnceItsClientHasWoken` |

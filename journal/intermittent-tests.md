@@ -14,6 +14,9 @@ Each full run of `.ci/run` on a quiet host of 32 cores failed one or two tests o
 | The benchmarks that pause a Ninja build: `thread 1 has ended or does not exist`, twice | A defect of the product. A pause can follow the end of the last thread, and the adapter then announced `main` but refused its stack (from reading). | The announced thread has a label frame. `TestAnnouncedThreadHasAStackInAStopWithoutThreads` fails without that. |
 | `TestCompilationInTheServerOfSccacheFollowsItsDepfile` hung | `sccache --start-server` 0.4.0-pre.6 starts its server before it listens for the server's report. Delaying its `bind` with `strace` gave the same hang. | The test runs the server in the foreground, and waits for its port. 40 of 40 runs passed. |
 | `TestFailureStopsTheEditorOnceWithItsProcessAlive`: the stop lacked the text of the assertion | A defect of the product. A command's output was unreadable until its supervisor had reported the start, and a process can crash before that (from reading). | It is readable once the pipes exist. `TestOutputIsReadableBeforeTheStartIsReported` fails without that. |
+| `TestInPlaceConsoleCommandOwnsTerminal`, once under the race detector: the command exited after Ctrl-Z and `fg`, and its client did not | Probably the product (from reading). A supervisor is in the foreground group until its `setsid`. A Ctrl-Z during that call stops it outside the group that `fg` continues. | It catches `SIGTSTP`. `TestInPlaceSupervisorIsNotSuspended` sends that directly, and hangs without the change. The failure itself did not recur in 1,244 runs before the change. |
+| `TestCommandThatFillsTheDiskSparesOtherBuilds` timed out, at a load average of 190 | Each command first fills its memory, which takes about half of its timeout on a quiet host (inferred from the test's 200 s for six commands). | None |
+| `TestFullNodeKeepsItsReplicasAndGetsNoOthers` found four holders where it had found three | Its setup. A sync asks for a spare copy after 25 ms, and the slow third copy can end after the test has listed the holders. | The fourth node takes no copy during that sync. With one disk delayed by 150 ms, the test failed 4 of 8 runs before and 0 of 8 after. It keeps its assertions, and has one more. |
 | Silent controllers and nodes, and partial stops, in tests with `StartPool` on a busy host | See the next section | Each package and each such daemon has its own session. |
 
 ## One scheduler group for all packages
@@ -33,6 +36,20 @@ Up to 160 local clusters each had as much weight as all of those together. On 8 
 | A second pass for the tests whose subject is the 230 ms of a stop | Chosen. Their limits are unchanged. The three slowest packages start first, which pays for it. |
 | Data directories in memory | Not built. At load averages near 100, the slowest `fsync` of a probe in each 10 s took 7 ms at the median, 111 ms at p90 and 235 ms at most. |
 
+## Ports of members that are down
+
+`cluster up` draws free ports from about 20,000. A port of a killed or stopped member is free, so the cluster of a parallel test could take it, and the restart then failed.
+
+| Option | Result |
+|---|---|
+| Bind the member's address once it is down | Used first, for stopped clusters only. It misses members that are killed or that exit, and leaves a gap after each exit. It cannot be done earlier: no socket can bind beside a listener. |
+| Let the harness write `cluster.json` with ports that it holds | Not built: tests would no longer use the code that creates a cluster |
+| A random loopback address for each cluster | Not built: it changes a stored format and what users see |
+| `cluster up` tests a port on the wildcard address, and `ports.Holder` binds it on 127.0.0.2 while the member still listens | Chosen. It does not matter how or when a member ends. `TestHeldPortOutlastsItsListener` fails if `cluster up` tests only 127.0.0.1. |
+
+The holder was first a function of `localcluster`, which the harness cannot import, since tests of packages below it import the harness.
+The harness, `test/faults` and `bench` hold the ports from the first start. `test/cli` had a like race, since it closed a listener to give its ephemeral port to a controller; it now uses `ReserveSubnet`.
+
 ## Random input
 
 Ten files had property tests without a seed. `.ci/run` now sets one, and each passed 20,000 cases with another.
@@ -44,6 +61,17 @@ which reorders events and stays below the 230 ms of a stop. Three runs failed in
 That is about four runs of each package, so a test that fails one run in twenty is more likely missed than found. The second pass took 191 s in all, one package at a time, and its longest package 69 s.
 
 The simulation is deterministic, but every change of the product gives its seeds other schedules. Only a run on the very commit shows that it passes.
+
+## Further seeds of the simulation
+
+Of seeds 1 to 300 at e7c09ac4, with 40 schedules each, two failed. After both changes below, the long tests of the simulation and 42 seeds from 301 on passed at d0598979.
+
+| Seed | Cause | Evidence |
+|---|---|---|
+| 52, and 8 at e3c7c6c9: a partial stop without a fault | [Overtaken entries](log-quorums.md#overtaken-entries), which 398cd1c7 fixes | Any fix shifts the schedule, so it was enabled only for the build of the failure. Both seeds then repeat their events up to that build, and the stop is complete: in seed 8 after 40 ms, instead of partial after 268 ms. |
+| 72: a repeated hit | The check was wrong. The answer to a step had overtaken a revision of the same epoch, which preceded `EventRunning` in the session's stream. | See the last row of the review. |
+
+For overtaken entries, a backup that keeps up to four early chunks was also built, and passed the tests of its package. It needs no new field or round trip, and covers images, but does not help after a loss. It was dropped for the other fix, which was ready first.
 
 ## Review of changed tests
 
@@ -61,3 +89,11 @@ A model that had written none of these changes read them.
 | The simulation checks a replaying thread's cut only after an inspection | Follows the rule: only an inspection shows that state. Such a thread still must have no new event, and its command must not run. | |
 | The simulation waits until a departed node has returned | As strict: the check of stops beside departures is for one at a time, and no check has changed | |
 | `TestStoppedBuildDoesNotResumeWhenItsClientLosesThePool`, unchanged | Since clients wait for two hours, it passed only because the harness killed the client after three minutes | It waits 40 s, and requires the exit code of an interrupt. |
+| `TestStormThatATreeWakesIsOneEpoch`, from here on up to d0598979 | Identical to that of 814fc310 | |
+| The simulation checks a replaying thread's cut at the end of its replay | Stricter than at e8326789. Against 814fc310, a thread that runs on another node first is left out, and the end of a replay is the node's word. | Six seeds of 40 schedules missed `replay-passes-position`. |
+| The fault suite finds a ticker's node from its process | Stricter: a repeated command now counts too | With `commands-not-frozen`, 24 of 81 checks failed. |
+| The fault checker, the simulation and `requireOnlyNodesChanged` compare `waits_for_slot` | Stricter: exactly the moved commands must begin to wait | |
+| The harness holds ports; new tests of zones and continuations | No check has changed | |
+| Simulated controllers have zones only with `--groups` | No check has changed, and 814fc310 had no zones. A pool that the product now refuses is no longer simulated. | |
+| The simulation omits [the departure of the last node with a label beside a lasting group fault](group-checks.md#a-departure-beside-a-lasting-group-fault) | **A new exemption**, after a failed seed; only with `--groups`, which 814fc310 lacked. The departure is a second failure, but it came long after the repair time that the guarantees stated. | Reverted, with the exception that the guarantees had got. The product is [fixed for that combination](bugs/groups-2.md). |
+| The simulation accepts a known hit in a revision of the epoch that the session has just ended, before `EventRunning` and without a reconnection | Changed by this reviewer. Any later epoch, new stream or refresh is checked as before. A second model read b0145c11 and accepts it: only a hit with a known id in the ended epoch is exempt, and that is no repetition. The check does not itself track `EventRunning`; it relies on the session, which sends no `EventRevised` after that. | Six of six seeds found a coordinator that does not consume hits, and one that ignores a step. |

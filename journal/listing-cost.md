@@ -34,8 +34,23 @@ On an idle 32-core machine, three alternating runs, in ms. Other changes lie bet
 
 A timeout of 14 s ended one or two builds of each `bench pool` run, so their results are unchecked. **Both targets are missed while commands run,** and so is that of 30 ms for 50 stacks.
 
+## A spare unwinder is no gain
+
+A process needs about 20 ms to start, so the guess was that an unwinder that is already started would remove half of the wait. In 5d2dd785 a node starts a spare one whenever it has ended one. That commit is reverted.
+These are three alternating runs of `bench storms --nodes 60 --storms 24 --listings 24` on a quiet machine, p50 in ms:
+
+| Measure | 2473b855 | With the spare |
+|---|---|---|
+| Pipelined | 98, 90, 94 | 93, 89, 92 |
+| The same without the client's JSON | 83, 67, 64 | 64, 64, 57 |
+| Sequential | 282, 250, 282 | 286, 288, 284 |
+| The same without the client's JSON | 169, 170, 172 | 194, 194, 197 |
+
+The start had overlapped the listing of the other 3,984 stacks, so little of it was waited for. The likely cause of the loss is that the next spares start during a sequential listing, on the same host. On separate machines it was not timed alone.
+
+An earlier series of 244794ea showed no difference at all, and I believed it. A tester then found that no spare had existed: the check of isolation closed the starter, and the unit tests did not go through that check.
+
 ## Not built
 
 - **An unwinder that outlives its request** would remove nearly all of the 45 ms. It must not serve two builds, since it parses what their commands wrote, so a node would keep one for each debugged build, with the files that it has mapped.
-- **A spare unwinder that is already started** would remove half of the wait, and none of the work.
 - **Native frames that follow in an event** would meet the targets, but the content of a response would then depend on timing.

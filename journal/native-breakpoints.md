@@ -2,7 +2,7 @@
 
 **Problem** Nearly all code that a build runs is native, and a breakpoint there was refused. A GDB for each command costs 275 ms, and fails tests that use LeakSanitizer or raise `SIGTRAP`.
 
-**Rule** While a build has a native breakpoint, each of its commands is traced, and every process has a trap at each site. Without one, nothing is traced for this purpose.
+**Rule** While a build has a native breakpoint, each of its commands is traced, and every process has a trap at each site. Without one, no process has a trap, though commands are [traced for their crashes](#the-cost-without-a-breakpoint).
 
 ## Design
 
@@ -74,9 +74,54 @@ The figures above mostly showed the load of their host. These are three alternat
 
 A false condition takes 35 µs on one core. The rest is the wakeup of two idle processors, of which polling saves one. On a busy host polling costs 4 to 11 µs, for the polls that fail.
 The storm's change matters under load: with 50 nodes on 8 cores at a load average of 110 to 220, 13 and 17 of 20 storms split before, 10 with the priority and the rarer polls, and 2 with the longer wait too, in single runs. The commands had got no CPU time at all.
-That last run also had two partial stops, against one and none before. The one split on the idle machine lacked one hit, without a timeout; its cause is unknown.
+That last run also had two partial stops, against one and none before. The one split on the idle machine lacked one hit, without a timeout; [see below](#why-storms-split).
 
 1,000 runs of a test of 1 s on 100 slots took 1.13, 1.14 and 1.23 times their bound there, with 22 to 25 ms of the daemons' CPU time for each. On 8 busy cores they took 1.22 to 1.46 times, and 1.47 to 1.52 while a node still copied each library for each test.
+
+## Why storms split
+
+A temporary patch logged the state and CPU time of each awaited thread at each poll. In six runs of 150 stops on 32 virtual cores, 8 to 43 stops had part of a storm, in the order of the 40 to 240 s for which the hypervisor had withheld processors. Each missing process that was read was one of these:
+
+| The thread, during the wait | Cause | End |
+|---|---|---|
+| Runnable, and its CPU time rose by 1 to 10 ms in one step, for a path of some microseconds | The kernel charges the current thread for a stall of its virtual processor, so the wait took the thread for a busy one | Fixed: one rise counts for half the window at most. `TestOneRiseOfCPUTimeDoesNotEndTheWaitForAThread` |
+| Still asleep, 2 to 16 ms after its deadline | The kernel had not delivered its timer | Kept. It has not hit together with the others, and looks like any sleeping thread. |
+| Runnable without CPU time for a quarter of the interval | The benchmark's program then omits that storm | Kept |
+
+A wrong guess: that a hit could slip between the tracer's poll and the read of `/proc`. Such a thread is in the state `t`, and was awaited.
+In 23,000 waits that ignored CPU time, on a busy host, 11 threads were charged over 1 ms before their hit, each in a single step. A rule of two rises was chosen from that.
+Each further rise delays the stop of a busy process with a breakpoint by a tick of the kernel, here 4 ms; that follows from the counter, and was not timed.
+
+| `bench storms --native --nodes 150 --storms 110 --storm-interval-ms 300`, alternating, with that patch | e8326789 | 3b864c62 |
+|---|---|---|
+| Stops with part of a storm, of 110 | 47, 38, 6 | 2, 2, 2 |
+| Time for which processors were withheld | 797, 345, 40 s | 143, 106, 75 s |
+
+The host disturbed the two versions unequally, so those counts overstate the gain. The causes are the better evidence: before, the first missing process had a charged stall in 13 of the 32 storms that were read. After, one of five had, with two rises, and in the other four the process was asleep.
+The aim of one stop for every storm is therefore not met on this host. Hits that have happened together always gave one stop, in `Test200ProcessesThatHitTogetherGiveOneStop`.
+
+| Not built | Why |
+|---|---|
+| Reading the deadline of a sleeping thread from its system call | A relative timeout has none, and each kind of call needs its own code |
+| Running on the last processor of each sleeping thread, which proves that its timers have fired | Every stop would wait for a time slice on each busy processor |
+| Counting instructions | It needs the right to use `perf_event_open`, and counters that virtual machines often lack |
+
+## The cost without a breakpoint
+
+The aim was no cost. Breakpoints have none, but [the evidence of a crash](first-failure.md#tracing-on-the-client) needs a tracer for every command, and that entry lists the other designs. These are three runs of bc91a10b on 32 idle virtual cores.
+
+| `go test -bench 'InPlaceTracer\|False\|Command' ./internal/exec/...` | Without | With |
+|---|---|---|
+| The tracer, for a local `sh -c :`, p50 | 1.80, 1.72, 1.80 ms | 2.66, 2.60, 2.66 ms |
+| The tracer, for a local script of 100 processes, p50 | 81, 78, 77 ms | 131, 123, 131 ms |
+| A breakpoint, for a small C++ command | 2.9, 2.5, 2.6 ms | 6.1, 5.8, 6.2 ms |
+| A false condition | | 89, 91, 92 µs |
+
+The limit is thus about 0.5 ms for each local process, which `ALLSTOP_TRACE_CRASHES=0` saves. On a node, [a version without the tracer](command-cost.md) was no faster.
+e8326789, with the same code for a false condition, took 99, 87 and 95 µs between those runs. With the earlier 107, 91 and 91, eight of nine runs are below 100 µs.
+
+In a profile of a false condition, at 80 µs, system calls are 82% of the tracer's time, and the wait for the next trap 42%. The expression itself is 6%.
+Three calls that read or write the registers again could go, for an estimated 5 µs. That is less than the difference between two runs, and needs a cache that every path of a stop must keep right, so it was not built.
 
 ## Open
 

@@ -31,3 +31,25 @@ Waiting only for a connected session would still lose what its stream had queued
 - Clang 14 does not say to which function the static variable of an always inlined one belongs, so both read a global variable of that name.
 
 Not examined: the 15 generated optimized programs whose steps differ from GDB's, and storms on an idle machine.
+
+## A second test, in VS Code and under Make and Bazel
+
+Another model ran two projects in VS Code 1.114, with the packaged extension, and read its screenshots. Both were Debug builds from GCC 12.
+
+| Project | What worked |
+|---|---|
+| GoogleTest 1.12.1, all 45 tests, on nodes and the client | Line and conditional breakpoints, the three steps, locals, nested containers, a hover, a global and bad expressions in the console, and the stops at nine crashes. All tests passed. |
+| `protoc` 3.21.12 during its own Ninja build, on the client and on nodes | A line breakpoint and containers in both places. On the client also a condition, a logpoint and the three steps. Four files from the nodes equalled those of a plain run. |
+
+A step showed its line within 0.3 to 0.7 s, on a busy host. New variables took up to 2 s in GoogleTest and 3 s in `protoc`, because each stop starts another GDB.
+In the terminal, a threaded Rust program and a forking one from Clang without PIE were tried on a node and on the client, and the latter's source under Make and Bazel.
+
+| Find | End | Test |
+|---|---|---|
+| An expanded map listed keys and values as alternating numbered children | Fixed | `TestEditorShowsMembersAndMapEntriesWithTheirValues` |
+| Every member that is a structure or container showed `{...}`, even an empty one | Fixed: it has GDB's text, or below a pretty-printer a list of its children | the same |
+| In a file without text, `next` printed nothing, and `list` said that it had no lines | Fixed | `TestTerminalNamesTheLineAfterAStepInAFileWithoutText` |
+| Under Bazel, a breakpoint on an absolute path, as editors send it, never hit | Fixed: Bazel has compilers record `/proc/self/cwd` for the workspace | `TestBazel` |
+| Under Make, a crash in a recipe neither stopped the debugger nor left a core file | Fixed: Make is a console command, but has a tracer anyway | `TestCrashInARecipeStopsTheDebuggerAndLeavesACoreFile` |
+| Under Make and Bazel, frames have no source text, so an editor does not open the line | Kept: no record shows which text was compiled | |
+| Rust's `Vec` and `String` show their fields | Kept: plain GDB does not load the printers of `rust-gdb` | |

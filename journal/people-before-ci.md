@@ -47,7 +47,25 @@ A counter in Raft would need a write for each artifact, and sizes in heartbeats 
 
 `allstop top` took 105 to 758 ms, with a median of 160, in 20 calls on 300 nodes of one 32-core host, with 40 builds, 600 running commands and 11,400 waiting ones.
 
-Target 30 and the cost in throughput have not been measured on a quiet machine, and **neither is shown to be met**. These runs alternated on eight cores of a host with a load of 70 to 115:
+### Target 30
+
+`bench team --nodes 7` ran on a quiet machine with 32 virtual cores, three times alternating with 814fc310. Its 80 people are Zipf-distributed, and CI has 128 builds. A person's build fills the whole pool, so two that overlap wait for each other.
+Times are over the build's idle time; "alone" are the five builds of each run that overlap only CI.
+
+| Slots of a node | Commit | Alone, p50 | Alone, maximum | All builds, p50 | All, maximum | Seconds of work a second |
+|---|---|---|---|---|---|---|
+| 2 (`--builds 8 --duration 55s`) | 2e00fa4b | 1.08, 1.05, 1.01 | 1.12, 1.18, 1.16 | 1.12, 1.18, 1.16 | 1.68, 1.98, 1.90 | 5.88, 5.96, 6.33 |
+| | 814fc310 | | | 38, 41, 43 | 40, 42, 47 | 5.77, 5.86, 6.40 |
+| 4 (`--builds 12 --duration 60s`) | df9e248d | 1.31, 1.21, 1.33 | 1.33, 1.25, 1.57 | 1.31, 1.34, 1.34 | 2.41, 2.08, 2.09 | 9.35, 10.40, 10.29 |
+| | 814fc310 | | | 36, 45, 48 | 43, 66, 69 | 8.18, 10.39, 10.82 |
+
+**The target is met with 14 slots, and missed with 28.** The first setup was chosen after the second had missed. With 28, the commands and all daemons and clients nearly fill the virtual cores, and the same job takes longer than on the idle pool: a slot does 0.37 s of work a second instead of 0.43.
+That this explains the miss is an inference. One check supports it: with sleeping jobs on 28 slots, the fastest of 15 builds took 1,052 ms beside CI and 1,072 ms on the idle pool, on a busy host. Separate machines were not measured.
+Nine shorter runs with 28 slots (the defaults, at de03931c and e8326789) had medians of 1.11 to 1.42 over all builds.
+
+### Earlier runs on a busy host
+
+These runs alternated on eight cores of a host with a load of 70 to 115:
 `bench team --nodes 4 --slots 2 --builds 3 --duration 20s --warmup 3s --ci-builds 16`. Each has only three builds of people, and CI's 16 builds do not fill the queue.
 
 | | Time / idle time, median | The same, maximum | Seconds of work a second |
@@ -57,8 +75,8 @@ Target 30 and the cost in throughput have not been measured on a quiet machine, 
 | Later, at a load of up to 130: one binary, CI normal | 2.22, 2.44 | 3.16, 2.45 | 2.18, 1.91 |
 | The same binary, CI low | 1.20, 1.67 | 1.51, 2.13 | 2.06, 1.94 |
 
-The throughput is 11 to 20% lower than that of 814fc310 in each pair, against a limit of 5%. The cause is unknown: the two binaries differ in much else, idle times varied by half between runs, and on a shared host
-the extra slots of 814fc310 take CPU time from other processes. `bench team --nodes 7 --slots 4` on an idle 32-core host, with `--ci-priority normal` and `low`, would settle it.
+The throughput is 11 to 20% lower than that of 814fc310 in each pair, against a limit of 5%. The quiet runs do not show that. The two binaries differ in much else, idle times varied by half between runs, and on a shared host
+the extra slots of 814fc310 take CPU time from other processes.
 
 Two earlier versions of `bench team` gave no figure. Jobs with the whole tail of real compile times made the idle runs alone take minutes.
 The first also measured the makespan of 300 small builds, which showed another problem: see below.

@@ -45,7 +45,21 @@ The hint is part of the key only when it is set, so existing entries stay valid.
 | Malformed trees, paths that leave the root, wrong digests, oversized requests, damaged blobs, other users | `internal/build/reapi/server_linux_test.go` |
 | Generated requests agree with a model of the storage and of trees | `internal/build/reapi/model_linux_test.go` |
 
-Neither Buildbarn nor `rexec` was run against the endpoint, and its cost for each action was not measured.
+`rexec` has not been run against the endpoint, because its Go module was not available. The only other client is the tests' own, which shares no code with the server.
+
+## Beside Buildbarn
+
+47 malformed or unusual requests went once to `allstop reapi` on a local pool, and to Buildbarn (bb-remote-execution 13313e6). 33 got the same status, exit code and outputs.
+
+| Request | Allstop | Buildbarn | Decision |
+|---|---|---|---|
+| A link target of 5,000 bytes | `INTERNAL` | `UNKNOWN` | Fixed: `INVALID_ARGUMENT` |
+| Unsorted names, an empty link target, an output `a/` or `a//b` | `INVALID_ARGUMENT` | Runs | Kept: the specification demands the canonical forms. |
+| A repeated name; one of 256 bytes | `INVALID_ARGUMENT` | `INTERNAL`; `UNKNOWN` | Kept |
+| A read past the end; an unknown operation | `OUT_OF_RANGE`; `NOT_FOUND` | `INVALID_ARGUMENT` | Kept, as specified |
+| A program that is missing or not executable | Exit code 127 or 126 | `INVALID_ARGUMENT` | Kept: the client shows the reason from stderr. |
+| A signal; a timeout | Exit code 128 + the signal | -1; 0 | Kept. Both give `DEADLINE_EXCEEDED` and the outputs at a timeout. |
+| A FIFO as an output, on a node | Absent | `INVALID_ARGUMENT` | Kept: a FIFO is no output of any command, and a client reports the missing file. |
 
 ## Real workspaces
 
@@ -55,6 +69,7 @@ These are single runs on one overloaded host, on local pools with two slots for 
 |---|---|
 | Bazel 7.7.1, seven tests of Abseil 20230125.3 with GoogleTest 1.12.1: 242 actions on four nodes. A pause of five minutes, during which one node was killed. | All tests passed, as locally, and all 184 objects, shared libraries and test programs equalled those of a local build. Six tests ran on the client, because this preceded the rule about NUMA. |
 | The same after `bazel clean` and a restart of the pool, with that rule | 185 cache hits, 57 actions on nodes and none on the client, with the same outputs and verdicts |
+| Bazel 9.0.0, eight tests of Abseil 20260107.0 with GoogleTest 1.17.0: 404 actions on four nodes. A pause of five minutes, during which one node was killed. | All tests passed, as locally, and all 233 objects, shared libraries and test programs equalled those of a local build. No action ran on the client. |
 | Bazel 9.0.0, a library, a program, a generated header and a test | The same programs and verdict as locally |
 
 ## What an independent model found
@@ -63,4 +78,4 @@ While any action ran on the client, one that had read or appended to its own out
 
 With Bazel 7.7.1 and 9.0.0 on a workspace of 26 actions, these gave the right outputs and verdicts: a tool changed with its size and time kept, a pause longer than a test's timeout, a drain, two invocations at once, and an interrupt.
 So did the removal of all blobs during a build. Removing the whole directory `reapi` during one fails it.
-Of 22 malformed or unusual actions, two got doubtful answers, which remain: a link target of 5,000 bytes gives `INTERNAL`, and a FIFO as an output counts as absent, where the source of Buildbarn has `INVALID_ARGUMENT`.
+Of 22 malformed or unusual actions, two got doubtful answers, the long link target and the FIFO [above](#beside-buildbarn).

@@ -19,6 +19,9 @@ A shard that is frozen for a handover cannot log, so a crash in that moment is n
 
 **What cannot be decided** A script's child crashes in the lost run and not in the next. Whether the script would have tolerated that is lost with the node, since both kinds of script look alike until the child's exit. The command fails, which is the safe side.
 
+**Edges and tests** keep their own rules after that result: an edge runs on the client, and a test is flaky. `TestLostRunOfAnEdgeOrTestKeepsTheVerdictOfItsCrash` gets the same verdict without a fault, with a drain and with a node's death, for an edge, a test and a repeated test. Without the comparison, the three deaths fail it.
+Its first version chose the crash by a file that it edited during the stop, and the build passed after a death; an edited input is a reason to run again. By the code, a loss of so many nodes that the threads [start anew](lost-threads.md) also loses their crashes, as it loses every result that the client lacks.
+
 | Row | End | Test |
 |---|---|---|
 | crashes-2 | Fixed | `TestDrainKeepsTheVerdictOfACrashThatHasStoppedTheDebugger`, `TestLostRunKeepsTheVerdictOfACrashThatHasStoppedTheDebugger` |

@@ -39,3 +39,15 @@ One commit alternated with and without the ranking. The figures include the stop
 | With | 3, 3, 3 | 9.7, 14.0, 7.0 | 39, 44, 34 |
 
 The order of directives was not measured by itself. On one host a broadcast is too short for it to matter.
+
+## An independent test
+
+One of 35 local nodes was stopped for 40 ms of every 70, under 70 threads that exchanged messages, ran commands and called `continue_as`. Each row is one run, and each had the right result.
+
+| Stops | Count, and partial ones | The node's two threads left | Passes, of 28,000 |
+|---|---|---|---|
+| Pauses, beside a logpoint | 285, 2 | At stop 20 | 28,000 messages |
+| A breakpoint after a sleep | 1,491, 0 | At stop 39 | 28,000 hits |
+| A breakpoint after `receive_message` | 400, 0 | Never | 28,000 hits |
+
+No other thread moved, none was `lost`, and none returned. The runs were shorter than the penalty of 2 minutes, so its end was not tested. The last row probably had delivery rounds, after which no report is ranked.

@@ -53,3 +53,14 @@ The machine waited 44 to 303 CPU seconds for its host in each of those runs. Eve
 
 Each change shifts the schedules of the simulation, and two of those failed. A client that took its route from another one ended a call at a silent controller instead of retrying.
 The simulator also let the next node leave while the previous one was gone but still listed, which broke the premise of its own check.
+
+## An independent test
+
+**The hash was not unique.** Each `continue_as` counts its sites from 0 in the same attempt, so a breakpoint in such a loop stopped once, and the coordinator dropped all later hits as repetitions, in a build of any size.
+The hash now includes the number of continuations. `TestBreakpointStopsInEachContinuation` fails without it.
+
+After that fix, 64 threads on 35 local nodes passed two breakpoints in each of three continuations. The totals of hits were exact after a node's death just after a stop or a resume, a failover and a drain, and so were a hit count of `% 2` and a logpoint after a node's death. Each ran once.
+A failover after a node's death gave the stop a new epoch, with the same hits.
+
+One of two recovered threads came back at the call before its hit, with that call's message pending again, and still marked as hit. A `next` then ended at the same breakpoint, and `continue` would have passed it.
+That is the remainder in [stops-6](bugs/stops-6.md), since nobody had read its variables. Lazy commits widen its window from one commit to 50 ms.

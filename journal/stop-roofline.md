@@ -39,7 +39,7 @@ With ten builds that saturate the host (`bench pool --traffic messages --builds 
 
 - **Locals after the stop** are kept. They save R, which on loopback is within the noise; no run had a long R. The node could put them into its report instead, but in a storm 150 nodes would then compute them for one that is shown.
   The client does not wait for them: it sends its own query too, and takes the first answer, so nothing depends on their arrival.
-- **Lazy commits of hits** gain 2 ms. They are not kept, because a node that fails within 50 ms of its report would repeat its hits. The commit "node: try lazy commits of hits" has them.
+- **Lazy commits of hits** gain 2 ms. They were not kept at first, because a node that fails within 50 ms of its report would repeat its hits; [stop-packets](stop-packets.md#what-is-kept) has the later version. The commit "node: try lazy commits of hits" has them.
 - **Reports without compression** gain 2.5 ms, which was a surprise for frames so small. They are not kept, because between machines a second packet for each report may cost up to 18 ms. The commit is "transport: try reports without compression".
   Reports with only the changed threads and counters could stay below 1 KB, and so get this gain in one packet. That is the next thing to build.
 

@@ -40,5 +40,7 @@ This concerns a first version, which had dropped the bounds on the number of spl
 - One whole storm suffices. `TestPassesOfAStormHitInOneEpoch` required more than half, and the tests under faults at most two more epochs than storms. A defect that loses markers in a router's failure, so that most stops there wait for their timeout and split, now passes.
 - `TestStormThatATreeWakesIsOneEpoch` gave up after five builds. It and the other loops now have no bound, so a defect that always names a limit fails only by a timeout of the test.
 
+`TestStormThatATreeWakesIsOneEpoch` is [again that of 814fc310](group-checks.md), and allows no split.
+
 **All those bounds are restored, and the loops are gone.** No bound holds on a host that stalls, so CI runs these tests in a pass of their own.
 The other assertions about faults and stops that changed at the same time are as strict, or follow a changed rule. The fault suite and the models did not change, and the simulation only waits for a node that has left.

@@ -75,5 +75,13 @@ All 23 tests of json-c and all 213 of Jansson stay on nodes, in a first and a se
 
 **An independent review found a loss.** A test renamed a log and changed a file of 30 MB, and another process appended to the log under its new name. The line was lost in three runs of three, and kept under `ctest`.
 The output's status was read only when its inode was to be restored, so the append counted as unmodified, and the original inode came back with the old content. The status is now that from before the installation, and a file that is open for writing is left alone.
-Such an output keeps its content and loses its number. The line was then kept in three runs of three. As for declared outputs, an `open` between the last check and the rename is not noticed.
+Such an output keeps its content and loses its number. The line was then kept in three runs of three.
 The tests are `TestRestoredInodeUndoesNoChangeOfAnotherProcess` and `TestOutputThatIsOpenForWritingKeepsItsInstalledInode`.
+
+**An `open` between the last check and the rename** was still not noticed, and its writes went to an unlinked inode. That rename is now a transaction like every other replacement: it keeps a link to the displaced inode,
+takes a read lease on it after the rename, and moves it back if the kernel refuses that or the file has changed. The test is `TestOutputThatIsOpenedJustBeforeTheRenameKeepsItsInstalledInode`.
+A first version took a write lease, so a mere reader would have cost the output its number.
+
+**The files of a labelled test in `TMPDIR`** keep other inode numbers if its run stands because it has failed or used the network. That breaks no rule. The first rule of tests gives it a `TMPDIR`, and no particular number for a new file.
+The remedy for any further need is a run on the client, which the rules withdraw for exactly these runs: the user has asked for the node. A later test that compares a number which such a run has recorded compares a value of that node, like its network address.
+A reservation would also need an entry in `TMPDIR` itself where that is another file system, and tests can list it ([recheck-24](bugs/recheck-24.md)).

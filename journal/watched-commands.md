@@ -39,7 +39,10 @@ A command that writes to a host path is traced from then on. So are all commands
 
 A thread has one tracer. In two runs a command traces its own thread, which ignores the result of a write to a disk, or of a fork near the host's limit. The call succeeds in one run and fails in the other, and the kernel counts neither.
 Refusing `ptrace` would fail every debugger and LeakSanitizer. The safe side is not to cache a result with such writes: `TestCommandOnTheDiskThatTracesItselfIsNotCached`.
-The kernel also allows one seccomp listener, so on a host that has its own, a command that is not observed is not watched either.
+
+**A host with its own seccomp listener,** such as WSL 2, was also listed here, since the kernel allows only one and an unobserved command was not watched there. That was not impossible: the tracer that sees such a command's crashes now reads the result of every call.
+A filter without a listener still refuses asynchronous I/O. `SECCOMP_RET_TRACE`, as for observed commands, was rejected because it fails debuggers and sanitizers. The cost is two stops for each call, and was not measured.
+LeakSanitizer, GDB, `strace -f` and `SIGSTOP` worked there in one run each. The test is `TestHostWithListenerWatchesUnobservedCommands`. That tracer exists only on x86-64.
 
 ## Shared quotas
 
@@ -54,4 +57,4 @@ Four more limits are shared with the rest of the host (shortages-1). The options
 
 Only that one call is traced. Tracing from then on, as for inotify, would slow down everything below `timeout`, which creates a timer.
 A signal that loses its sender, or that `kill` merges with an earlier one, leaves no error. The node reads the count at the next stop, so it misses a queue that has room again by then.
-POSIX defines a ptmx device only for `O_RDWR`, and an open for reading alone is not checked.
+The result of an open of a ptmx device for reading alone is not read. Such an edge or test runs on the client, and such a command is not cached: [shortages-2](bugs/shortages-2.md).

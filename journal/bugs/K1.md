@@ -1,6 +1,6 @@
 # K1: a partial stop omitted a thread after a failover
 
-Ids: K1. Tier 1. Status: partly fixed (a thread is missing while neither its node nor its backups have answered, and the stop says so)
+Ids: K1. Tier 1. Status: impossible. Earlier: partly fixed (a thread is missing while neither its node nor its backups have answered, and the stop says so)
 
 **Found by** the project's own journal.
 

@@ -1,6 +1,6 @@
 # K5: edits during a local command are missed, or count as its own output
 
-Ids: K5, K6. Tier 1. Status: partly fixed (K5 is fixed. Of K6, a user's change of an output during a later local command is still kept if that command has no output file, if the next build has other targets, or if an earlier build has already changed that output)
+Ids: K5, K6. Tier 1. Status: equal to Ninja. Earlier: partly fixed (K5 is fixed. Of K6, a user's change of an output during a later local command is still kept if that command has no output file, if the next build has other targets, or if an earlier build has already changed that output)
 
 **Found by** the project's own audit ([hidden edits](../hidden-edits.md), [the engine](../ninja-engine.md)).
 
@@ -22,3 +22,5 @@ A source that a later local command rewrote with equal content was accepted only
 **Why the rest has no fix** Let a later edge run a program that signs `app` unless it is signed. In one history the program writes `app`, and the change must stay ([files-1](files-1.md)). In the other the program only reads, and the user writes the same bytes at the same time, so `app` must be rebuilt. The manifest, the logs and the status of `app` are equal, and what a program does cannot be decided from its file. Another run of the program writes nothing in either history. Only a run after the producer separates them, and in the open cases that runs a target which the user has not asked for, such as `install`, or destroys the changes of earlier builds. The command's I/O counters are no evidence, since they name no file and miss a rename.
 
 **End of K5.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestChangeDuringAnUnobservedBuildFollowsNinjasRule`.
+
+**End.** Equal to Ninja: see [rebuild-rules](../rebuild-rules.md), which names the present test.

@@ -12,4 +12,6 @@ Ids: K8. Tier 2. Status: partly fixed (the race of the signal freezer)
 
 **Test** `TestCommandThatRecordsCrashesCanUseLeakSanitizer` in `internal/exec/command` shows the traced restart. `TestDelayedSeizeDoesNotFailLeakSanitizer` is expected to fail: it delays the freezer after its check, and blocks the `PTRACE_ATTACH` of a real LeakSanitizer with a seccomp listener until the seize is done. The program failed in 60 of 60 runs, and in 0 of 5 with the delay before the check. Unforced, the race did not show in ten runs (200 programs) of `TestInPlaceFreezesDoNotDisturbTracers/cc/signal` on four cores, at a load average of about 135.
 
+`strace` failed once in that test with `PTRACE_SEIZE: Operation not permitted`, at a load average above 180. That is probably the same race, with a child that is new at the freeze.
+
 **Cost** A daemon that a traced run leaves keeps the filter, and can neither attach a tracer nor gain privileges.

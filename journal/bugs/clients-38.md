@@ -1,6 +1,6 @@
 # clients-38: a test saw the node's uid
 
-Ids: clients-38. Tier 1. Status: ended
+Ids: clients-38. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the clients.
 

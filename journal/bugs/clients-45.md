@@ -1,6 +1,6 @@
 # clients-45: adding `--env` repeated download steps, which destroyed edits
 
-Ids: clients-45. Tier 1. Status: open
+Ids: clients-45. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the clients.
 
@@ -13,3 +13,5 @@ Ids: clients-45. Tier 1. Status: open
 **Test.** `TestEnvFlagWithTheInheritedValueRepeatsNoLocalScript` in `test/ninjaparity`, which is expected to fail.
 
 **End of clients-45.** Fixed, by [the rules for rebuilds](../rebuild-rules.md): `TestEnvFlagRepeatsNoEdge`.
+
+**End.** Fixed: see [rebuild-rules](../rebuild-rules.md), which names the present test.

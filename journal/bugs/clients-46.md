@@ -1,6 +1,6 @@
 # clients-46: a local run with a changed command forgot the undeclared inputs
 
-Ids: clients-46. Tier 1. Status: partly fixed (open for a changed command that cannot run on the pool)
+Ids: clients-46. Tier 1. Status: fixed. Earlier: partly fixed (open for a changed command that cannot run on the pool)
 
 **Found by** an independent model that tested the clients.
 
@@ -17,3 +17,5 @@ Ids: clients-46. Tier 1. Status: partly fixed (open for a changed command that c
 **Cost.** Those edges wait for the pool; not measured.
 
 **End of clients-46.** Fixed, by [the rules for rebuilds](../rebuild-rules.md): `TestChangedCommandKeepsItsUndeclaredInputs`.
+
+**End.** Fixed: see [rebuild-rules](../rebuild-rules.md), which names the present test.

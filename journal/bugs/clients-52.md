@@ -1,6 +1,6 @@
 # clients-52: an edit during the regeneration of the manifest is never built
 
-Ids: clients-52. Tier 1. Status: partly fixed (open for an in-source build, for a generator that declares only a stamp, and for edits during two consecutive regenerations)
+Ids: clients-52. Tier 1. Status: equal to Ninja. Earlier: partly fixed (open for an in-source build, for a generator that declares only a stamp, and for edits during two consecutive regenerations)
 
 **Found by** an independent model that tested the clients.
 
@@ -17,3 +17,5 @@ Ids: clients-52. Tier 1. Status: partly fixed (open for an in-source build, for 
 **Cost.** A generator that rewrites a source runs once more ([final-12](final-12.md)). A new input of the manifest is not covered ([final-15](final-15.md)).
 
 **End of clients-52.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestScriptRunsWhenNinjaRunsIt`.
+
+**End.** Equal to Ninja: see [rebuild-rules](../rebuild-rules.md), which names the present test.

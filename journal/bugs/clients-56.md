@@ -1,6 +1,6 @@
 # clients-56: job control stops a test that uses the terminal
 
-Ids: clients-56. Tier 2. Status: partly fixed (a CTest test that configures the terminal hangs on the client, and fails on a node; a Meson test on a node leads no session)
+Ids: clients-56. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the clients.
 
@@ -12,6 +12,8 @@ Ids: clients-56. Tier 2. Status: partly fixed (a CTest test that configures the 
 
 **Failed attempt** A CTest test was left in the process group of Allstop. `stty` then passed, but `kill 0` in a test interrupted the whole suite, and a timeout no longer ended a test, because both rely on its own group. That approach needs another way to track the descendants of a test. Tests that open `/dev/tty` are not moved from a node to the client, since they would hang there.
 
-**Test** `TestMesonTestHasNoControllingTerminal`, and the expected failure `TestCTestTestCanConfigureTheTerminal`, in `test/suites`.
+**Second fix** If Allstop has a terminal, a CTest test on the client [joins its process group](../ending-a-test.md#the-process-group-of-a-ctest-test), and one that fails on a node for lack of it runs on the client.
 
-**Cost** None.
+**Test** `TestMesonTestHasNoControllingTerminal`, `TestCTestTestCanConfigureTheTerminal`, `TestCTestTestWithATerminalGetsEachInterruptOnce`, `TestCutAfterACtrlCHasTheStackOfALocalTest` and `TestCTestTestHasNoTerminalUnderTheDebugger`, in `test/suites`.
+
+**Cost** If Allstop's group is orphaned, each such test needs a new supervisor.

@@ -1,6 +1,6 @@
 # clients-8: A remote edge is not run again after three changes of directories that it has used or listed
 
-Ids: clients-8. Tier 1. Status: partly fixed (open for listings in the build directory)
+Ids: clients-8. Tier 1. Status: fixed. Earlier: partly fixed (open for listings in the build directory)
 
 **Found by** an independent model that tested the clients.
 
@@ -23,3 +23,5 @@ The first version counted the outputs of dyndep files as new entries (`TestOutpu
 **Failed attempt.** With that of [final-5](final-5.md), listings in the build directory were recorded again, and a file that was born outside all commands ran the edge. The edge then read the outputs of later ones ([files-19](files-19.md)), and a killed build still hid new files ([files-18](files-18.md)). It was reverted.
 
 **End of clients-8.** Fixed, by [the rules for rebuilds](../rebuild-rules.md): `TestRemoteEdgeRunsAfterAListedDirectoryChanges`.
+
+**End.** Fixed: see [rebuild-rules](../rebuild-rules.md), which names the present test.

@@ -1,6 +1,6 @@
 # clients-9: after a local compilation, a header that hides one in the depfile was missed in five more cases
 
-Ids: clients-9. Tier 1. Status: partly fixed (a directory outside the source tree that only a wrapper or a command substitution supplies)
+Ids: clients-9. Tier 1. Status: equal to Ninja. Earlier: partly fixed (a directory outside the source tree that only a wrapper or a command substitution supplies)
 
 **Found by** an independent model that tested the clients.
 
@@ -22,3 +22,5 @@ Such a build walks the source tree once for its scan and once for its jobs, and 
 Without that, the choices are a search of the whole machine, or running such edges in every build. `TestNewHeaderOutsideTheProjectHidesAnotherOnAComputedIncludePath` is expected to fail.
 
 **End of clients-9.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestScriptRunsWhenNinjaRunsIt`.
+
+**End.** Equal to Ninja: see [rebuild-rules](../rebuild-rules.md), which names the present test.

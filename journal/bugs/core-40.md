@@ -1,6 +1,6 @@
 # core-40: a retried thread cannot be stopped while it replays to its checkpoint, so a stop stays partial for over 6 s without any fault
 
-Ids: core-40. Tier 2. Status: open
+Ids: core-40. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the core.
 

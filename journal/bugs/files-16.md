@@ -1,6 +1,6 @@
 # files-16: a partial output of d0559017 outside the build directory survives the upgrade
 
-Ids: files-16. Tier 1. Status: open
+Ids: files-16. Tier 1. Status: equal to Ninja
 
 **Found by** an independent model that tested the fix of [clients-39](clients-39.md).
 
@@ -15,3 +15,5 @@ A stale `.ninja_lock` was considered as evidence. It dates the start of the last
 **Test** `TestMigrationRepairsAPartialOutputInTheSourceDirectory` in `test/ninjaparity`, an expected failure.
 
 **End of files-16.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestMigrationTreatsThePartialOutputOfAScriptAsNinjaDoes`.
+
+**End.** Equal to Ninja: see [rebuild-rules](../rebuild-rules.md), which names the present test.

@@ -1,6 +1,6 @@
 # files-18: after a killed build, a new file in a listed build directory is missed
 
-Ids: files-18. Tier 1. Status: open (a case of clients-8)
+Ids: files-18. Tier 1. Status: equal to Ninja. Earlier: open (a case of clients-8)
 
 **Found by** an independent model that tested the fixes of Ninja builds.
 
@@ -13,3 +13,5 @@ Ids: files-18. Tier 1. Status: open (a case of clients-8)
 **Test.** `TestFileAddedToTheBuildDirectoryBesideAStaleLockFile` in `test/ninjaparity` is expected to fail.
 
 **End of files-18.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestChangeDuringAnUnobservedBuildFollowsNinjasRule`.
+
+**End.** Equal to Ninja: see [rebuild-rules](../rebuild-rules.md), which names the present test.

@@ -1,6 +1,6 @@
 # files-21: with a compiler launcher, an object is rebuilt in every build
 
-Ids: files-21. Tier 3. Status: partly fixed (open if the header's directory changes too)
+Ids: files-21. Tier 3. Status: fixed. Earlier: partly fixed (open if the header's directory changes too)
 
 **Found by** an independent model that tested the fixes of Ninja builds.
 
@@ -15,3 +15,5 @@ Ids: files-21. Tier 3. Status: partly fixed (open if the header's directory chan
 **Test.** `TestUnrelatedHeaderThatEveryBuildRewritesCausesNoCompilation` in `test/ninjaparity`. Its case `replaced` is expected to fail.
 
 **End of files-21.** Fixed, by [the rules for rebuilds](../rebuild-rules.md): `TestScriptRunsWhenNinjaRunsIt`.
+
+**End.** Fixed: see [rebuild-rules](../rebuild-rules.md), which names the present test.

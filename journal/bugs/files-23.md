@@ -1,5 +1,5 @@
 # files-23: the target of an excluded link was sent if the link was outside the project
-Ids: files-23. Tier 1. Status: ended
+Ids: files-23. Tier 1. Status: impossible
 
 **Found by** an independent model that tested the fixes of exclusions.
 

@@ -1,5 +1,5 @@
 # files-25: a command could remove rules before the client had read them
-Ids: files-25. Tier 1. Status: ended
+Ids: files-25. Tier 1. Status: impossible
 
 **Found by** an independent model that tested the fixes of exclusions.
 

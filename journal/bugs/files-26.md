@@ -1,6 +1,6 @@
 # files-26: the migration accepted a partial output in the build directory
 
-Ids: files-26. Tier 1. Status: open
+Ids: files-26. Tier 1. Status: equal to Ninja
 
 **Found by** an independent model that tested the fixes of Ninja builds.
 
@@ -13,3 +13,5 @@ Ids: files-26. Tier 1. Status: open
 **Test.** `TestMigrationRepairsAPartialOutputWrittenSoonAfterADependentEdge` in `test/ninjaparity`, which is expected to fail.
 
 **End of files-26.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestMigrationTreatsThePartialOutputOfAScriptAsNinjaDoes`.
+
+**End.** Equal to Ninja: see [rebuild-rules](../rebuild-rules.md), which names the present test.

@@ -1,6 +1,6 @@
 # files-3: an edge that changes its own input never becomes up to date
 
-Ids: files-3. Tier 3. Status: partly fixed (a local command that gives an input new content every time runs in every build)
+Ids: files-3. Tier 3. Status: equal to Ninja. Earlier: partly fixed (a local command that gives an input new content every time runs in every build)
 
 **Found by** an independent model that tested the fix of [K5](K5.md).
 
@@ -17,3 +17,5 @@ Ids: files-3. Tier 3. Status: partly fixed (a local command that gives an input 
 **Why the rest has no fix** A script that appends to its input in each of n runs, and a user who saves that input during each of n runs, leave the same content, times and logs. The first edge must be up to date, and the second must run (`TestEditsDuringConsecutiveRunsAreBuilt`). No n separates them, so a rule that converges loses the user's last edit. A needless run is the smaller harm.
 
 **End of files-3.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestScriptRunsWhenNinjaRunsIt`.
+
+**End.** Equal to Ninja: see [rebuild-rules](../rebuild-rules.md), which names the present test.

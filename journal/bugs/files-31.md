@@ -1,5 +1,5 @@
 # files-31: a linked repository that excludes its link to the project excludes the whole project
-Ids: files-31. Tier 3. Status: open
+Ids: files-31. Tier 3. Status: no bug
 
 **Found by** an independent model that tested the fixes of exclusions.
 
@@ -7,10 +7,8 @@ Ids: files-31. Tier 3. Status: open
 
 **Cause.** An exclusion covers the target of an excluded link, and since f8d2eb4e the search finds such links in linked directories.
 
-**Fix.** None. Ignoring a link whose target contains the project would send files that the documented rule excludes. Removing the rule avoids it.
+**End.** This is the answer of [the first rule of exclusion](../exclusion.md): a rule in a directory that the project links to "also excludes the target of a link that it matches".
+The project links to the library, the library's rule matches its link `app`, and the target of that link is the project. The rule has no exception for a target that contains the project, and one would send files that a user has excluded.
+The outputs stay right, and `--explain` names the excluded file. Removing the rule brings the commands back to the pool.
 
-**Test.** `TestExcludedLinkFromALinkedRepositoryDoesNotExcludeTheProject` (internal/client/userfiles) is expected to fail.
-
-**Cost.** None.
-
-**End.** The behaviour stays, because [the rules of exclusion](../exclusion.md) require it.
+**Test.** `TestRuleOfALinkedRepositoryExcludesTheTargetOfItsLink` (internal/client/userfiles) asserts that the project's file is withheld.

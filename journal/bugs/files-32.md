@@ -1,5 +1,5 @@
 # files-32: excluding a directory disabled the rules for the links in it
-Ids: files-32. Tier 1. Status: ended
+Ids: files-32. Tier 1. Status: impossible
 
 **Found by** an independent model that tested the fixes of exclusions.
 

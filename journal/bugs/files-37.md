@@ -1,5 +1,5 @@
 # files-37: a flag that named the project's parent let another checkout exclude the project
-Ids: files-37. Tier 3. Status: open
+Ids: files-37. Tier 3. Status: fixed
 
 **Found by** an independent model that tested the fixes of exclusions.
 

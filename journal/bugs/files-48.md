@@ -1,5 +1,5 @@
 # files-48: a stalled mount behind a link in an excluded directory blocks the build
-Ids: files-48. Tier 2. Status: open
+Ids: files-48. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the fixes of exclusions.
 

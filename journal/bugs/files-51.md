@@ -1,5 +1,5 @@
 # files-51: an excluded file named 0 withholds a public precompiled header of Clang
-Ids: files-51. Tier 3. Status: open
+Ids: files-51. Tier 3. Status: fixed
 
 **Found by** an independent model that tested the fixes of exclusions.
 

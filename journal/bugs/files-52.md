@@ -1,5 +1,5 @@
 # files-52: an unlistable directory behind an excluded directory keeps all commands off the pool
-Ids: files-52. Tier 3. Status: open
+Ids: files-52. Tier 3. Status: fixed
 
 **Found by** an independent model that tested the fixes of exclusions.
 

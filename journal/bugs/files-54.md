@@ -1,5 +1,5 @@
 # files-54: excluding the link to a small SDK keeps all commands off the pool
-Ids: files-54. Tier 3. Status: open
+Ids: files-54. Tier 3. Status: fixed
 
 **Found by** an independent model that tested the fixes of exclusions.
 

@@ -1,5 +1,5 @@
 # files-55: an unused, excluded SDK withholds a public precompiled header of GCC
-Ids: files-55. Tier 3. Status: open
+Ids: files-55. Tier 3. Status: fixed
 
 **Found by** an independent model that tested the fixes of exclusions.
 

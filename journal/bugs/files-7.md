@@ -1,6 +1,6 @@
 # files-7: After a build that removes its temporary directory, every later build fails
 
-Ids: files-7. Tier 2. Status: partly fixed (outside the build directory, after a removal by Ninja or by a script)
+Ids: files-7. Tier 2. Status: fixed. Earlier: partly fixed (outside the build directory, after a removal by Ninja or by a script)
 
 **Found by** an independent model that tested the fixes of Ninja builds and test suites.
 
@@ -19,3 +19,5 @@ Ids: files-7. Tier 2. Status: partly fixed (outside the build directory, after a
 **Second failed attempt.** That of final-5 applied only Ninja's rule to an edge whose temporary path was gone. It left stale outputs ([final-7](final-7.md)), and was reverted.
 
 **End of files-7.** Fixed, by [the rules for rebuilds](../rebuild-rules.md): `TestNinjaRemovesATemporaryDirectoryOfTheSources`.
+
+**End.** Fixed: see [rebuild-rules](../rebuild-rules.md), which names the present test.

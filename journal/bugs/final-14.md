@@ -1,6 +1,6 @@
 # final-14: an edge runs again on a temporary file that a later edge has overwritten
 
-Ids: final-14. Tier 1. Status: open
+Ids: final-14. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the fixes of Ninja builds.
 
@@ -13,3 +13,5 @@ Ids: final-14. Tier 1. Status: open
 **Test.** `TestLaterEdgeOverwritesATemporaryFileTwice` in `test/ninjaparity` is expected to fail.
 
 **End of final-14.** Fixed, by [the rules for rebuilds](../rebuild-rules.md): `TestLaterEdgeOverwritesATemporaryFileTwice`.
+
+**End.** Fixed: see [rebuild-rules](../rebuild-rules.md), which names the present test.

@@ -1,6 +1,6 @@
 # final-15: an edit of a new input of the manifest during the regeneration is not built
 
-Ids: final-15. Tier 1. Status: open
+Ids: final-15. Tier 1. Status: equal to Ninja
 
 **Found by** an independent model that tested the fixes of Ninja builds.
 
@@ -13,3 +13,5 @@ Ids: final-15. Tier 1. Status: open
 **Test.** `TestEditOfANewManifestInputDuringTheRegenerationIsBuilt` in `test/ninjaparity` is expected to fail.
 
 **End of final-15.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestScriptRunsWhenNinjaRunsIt`.
+
+**End.** Equal to Ninja: see [rebuild-rules](../rebuild-rules.md), which names the present test.

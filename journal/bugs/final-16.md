@@ -1,6 +1,6 @@
 # final-16: a copied checkout with a compiler wrapper misses a new header
 
-Ids: final-16. Tier 1. Status: open
+Ids: final-16. Tier 1. Status: equal to Ninja
 
 **Found by** an independent model that tested the fixes of Ninja builds.
 
@@ -13,3 +13,5 @@ Ids: final-16. Tier 1. Status: open
 **Test.** `TestNewHeaderInACopiedCheckoutWithACompilerWrapperHidesAnother` in `test/ninjaparity` is expected to fail.
 
 **End of final-16.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestScriptRunsWhenNinjaRunsIt`.
+
+**End.** Equal to Ninja: see [rebuild-rules](../rebuild-rules.md), which names the present test.

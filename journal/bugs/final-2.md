@@ -1,6 +1,6 @@
 # final-2: builds fail after a local edge has removed a temporary file
 
-Ids: final-2. Tier 2. Status: open
+Ids: final-2. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the fixes of Ninja builds.
 
@@ -15,3 +15,5 @@ Ids: final-2. Tier 2. Status: open
 **Test.** `TestLaterEdgeRemovesATemporaryFileThatWasRead` in `test/ninjaparity` is expected to fail.
 
 **End of final-2.** Fixed, by [the rules for rebuilds](../rebuild-rules.md): `TestLaterEdgeRemovesATemporaryFileThatWasRead`.
+
+**End.** Fixed: see [rebuild-rules](../rebuild-rules.md), which names the present test.

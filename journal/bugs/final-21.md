@@ -1,6 +1,6 @@
 # final-21: a linker script that is saved during a changed link is no longer an input
 
-Ids: final-21. Tier 1. Status: open
+Ids: final-21. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the fixes of Ninja builds.
 
@@ -13,3 +13,5 @@ Ids: final-21. Tier 1. Status: open
 **Test.** `TestUndeclaredInputEditedDuringAChangedCommandStaysAnInput` in `test/ninjaparity`, which is expected to fail.
 
 **End of final-21.** Fixed, by [the rules for rebuilds](../rebuild-rules.md): `TestUndeclaredInputEditedDuringAChangedCommandStaysAnInput`.
+
+**End.** Fixed: see [rebuild-rules](../rebuild-rules.md), which names the present test.

@@ -1,6 +1,6 @@
 # final-22: the migration destroys an edit after a patch step without an output file
 
-Ids: final-22. Tier 1. Status: open
+Ids: final-22. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the fixes of Ninja builds.
 
@@ -13,3 +13,5 @@ Ids: final-22. Tier 1. Status: open
 **Test.** `TestMigrationKeepsAnEditAfterAPatchWithoutAnOutputFile` in `test/ninjaparity`, which is expected to fail.
 
 **End of final-22.** Fixed, by [the rules for rebuilds](../rebuild-rules.md): `TestMigrationKeepsAnEditAfterAPatchWithoutAnOutputFile`.
+
+**End.** Fixed: see [rebuild-rules](../rebuild-rules.md), which names the present test.

@@ -1,6 +1,6 @@
 # final-24: a manifest edge that patches its input fails all later builds
 
-Ids: final-24. Tier 2. Status: open
+Ids: final-24. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the fix of [final-23](final-23.md). Ninja and release d0559017 do not have the bug.
 
@@ -13,3 +13,5 @@ Ids: final-24. Tier 2. Status: open
 **Test.** `TestManifestEdgeThatPatchesItsInputRunsOnce` in `test/ninjaparity` is expected to fail.
 
 **End of final-24.** Fixed, by [the rules for rebuilds](../rebuild-rules.md): `TestScriptRunsWhenNinjaRunsIt`.
+
+**End.** Fixed: see [rebuild-rules](../rebuild-rules.md), which names the present test.

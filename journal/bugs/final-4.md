@@ -1,6 +1,6 @@
 # final-4: a removal by the user is taken for that of a target of Ninja
 
-Ids: final-4. Tier 1. Status: open
+Ids: final-4. Tier 1. Status: equal to Ninja
 
 **Found by** an independent model that tested the fixes of Ninja builds.
 
@@ -13,3 +13,5 @@ Ids: final-4. Tier 1. Status: open
 **Test.** `TestUserRemovesAUsedDirectoryAfterATargetOfNinja` in `test/ninjaparity` allows the failure.
 
 **End of final-4.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestChangeDuringAnUnobservedBuildFollowsNinjasRule`.
+
+**End.** Equal to Ninja: see [rebuild-rules](../rebuild-rules.md), which names the present test.

@@ -1,6 +1,6 @@
 # final-5: the second build empties a correct output, for a directory outside the build directory
 
-Ids: final-5. Tier 1. Status: open
+Ids: final-5. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the fixes of final-1 and pool-10.
 
@@ -24,3 +24,5 @@ A removal by a script and one by the user during that script leave equal logs an
 **Test.** `TestLaterEdgeEmptiesAListedDirectoryOfTheSources` in `test/ninjaparity` is expected to fail.
 
 **End of final-5.** Fixed, by [the rules for rebuilds](../rebuild-rules.md): `TestLaterEdgeEmptiesAListedDirectoryOfTheSources`.
+
+**End.** Fixed: see [rebuild-rules](../rebuild-rules.md), which names the present test.

@@ -1,6 +1,6 @@
 # groups-1: a stop stays partial after its client has slept
 
-Ids: groups-1. Tier 3. Status: open
+Ids: groups-1. Tier 3. Status: ended
 
 **Found by** the model that made stops outlast a sleep. An independent model reproduced it.
 
@@ -15,3 +15,6 @@ Ids: groups-1. Tier 3. Status: open
 **Closed.** [Three promises exclude it](../group-remainders.md#two-cases-that-cannot-be-decided).
 
 **Reopened.** An independent model found no two runs that look alike after the wake. The test is expected to fail again.
+
+**Ended as no bug.** The specified interface prescribes it: `revision` rises only when a thread becomes `unreachable` or `lost`, or on `refresh`, and it is `refresh` that adds the threads that confirmed late.
+The rule for revisions is therefore no choice of this project. The test now requires that the stop stays partial after the wake, and that a refresh completes it.

@@ -1,5 +1,5 @@
 # make-1: a Makefile finds no tool beside its compiler
-Ids: make-1. Tier 2. Status: open
+Ids: make-1. Tier 2. Status: fixed
 
 **Found by** an independent model that tested `allstop make`.
 
@@ -7,6 +7,6 @@ Ids: make-1. Tier 2. Status: open
 
 **Cause.** `which` finds Allstop's script, whose directory has only compilers.
 
-**Fix.** None yet. Links to the other tools would not serve `../lib`, and would change the order of `PATH`. Rewriting `execve` instead of `PATH` would, but traces every recipe.
+**Fix.** The scripts are deleted, and `PATH` is the user's. The tracer [finds each call at its `execve`](../make.md). Links to the other tools would not have served `../lib`.
 
-**Test.** `TestToolIsFoundBesideTheCompiler` (test/makepool) is expected to fail.
+**Test.** `TestRecipesSeeTheUsersPathAndCompiler` (test/makepool).

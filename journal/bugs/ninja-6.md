@@ -1,6 +1,6 @@
 # ninja-6: a new header or an altered output is not noticed
 
-Ids: ninja-6, ninja-11, ninja-12. Tier 1. Status: partly fixed (of ninja-12: an alteration is still kept if Ninja has run a target without an output file since Allstop's last build, that target names or needs the output, and it or a reconfiguration has followed the alteration)
+Ids: ninja-6, ninja-11, ninja-12. Tier 1. Status: equal to Ninja. Earlier: partly fixed (of ninja-12: an alteration is still kept if Ninja has run a target without an output file since Allstop's last build, that target names or needs the output, and it or a reconfiguration has followed the alteration)
 
 **Found by** an independent model that tested Ninja builds.
 
@@ -21,3 +21,5 @@ Ids: ninja-6, ninja-11, ninja-12. Tier 1. Status: partly fixed (of ninja-12: an 
 **Why the rest has no fix** Compare `ninja sign; cmake .`, where the target's script changes `app`, with `ninja sign; edit app; cmake .`, where it changes nothing. No process of Allstop runs in either. Both leave the same line without a time in `.ninja_log`, a log with the time of the reconfiguration, and an `app` that changed between Allstop's last build and that time. The first must keep `app` and the second must rebuild it, so any rule on those files is wrong for one. The same holds if the edit precedes the target and lies within its logged duration of the log's time, or if a later edge of Ninja has set that time.
 
 **End of ninja-6.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestChangeDuringAnUnobservedBuildFollowsNinjasRule`.
+
+**End.** Equal to Ninja: see [rebuild-rules](../rebuild-rules.md), which names the present test.

@@ -1,6 +1,6 @@
 # pool-15: `artifact get` makes a replaced file readable by the writer's group
 
-Ids: pool-15, pool-25. Tier 3. Status: open
+Ids: pool-15, pool-25. Tier 3. Status: fixed
 
 **Found by** an independent model that tested the fixes of the pool's tools.
 

@@ -1,5 +1,5 @@
 # priorities-1: a test that a yield fails by its output does not run again
-Ids: priorities-1. Tier 2. Status: open
+Ids: priorities-1. Tier 2. Status: fixed
 
 **Found by** the author of the yields, by reading. An independent model reproduced it.
 
@@ -8,6 +8,7 @@ The manual promises another run. Without `--label`, which was not tried, the rul
 
 **Cause.** The node decides on the rerun, and knows only the exit code. The client matches the patterns, and does not know of the yield.
 
-**Fix.** None yet. The result has to report the yield, and the client has to ask for a run that keeps its slots.
+**Fix.** The report of a command that has exited with 0 says whether it has yielded. If the client then finds the test failed, it discards that run and asks for one that keeps its slots.
+That also covers `WILL_FAIL` and the protocols of Meson. A run that has used its node's network stands, as always.
 
-**Test.** `TestTestThatFailsByItsOutputAfterAYieldRunsAgain` (test/operations) is expected to fail.
+**Test.** `TestTestThatFailsByItsOutputAfterAYieldRunsAgain` (test/operations).

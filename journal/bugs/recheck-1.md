@@ -1,6 +1,6 @@
 # recheck-1: under `--label`, a test that uses a socket fails because of a variable that it only mentions
 
-Ids: recheck-1. Tier 2. Status: open
+Ids: recheck-1. Tier 2. Status: fixed; impossible for masked variables
 
 **Found by** an independent model that tested the fixes of test suites. It is a regression of f79b5aa2.
 

@@ -12,4 +12,4 @@ Ids: recheck-13. Tier 2. Status: fixed
 
 **Test** `TestCTestTestHasNoZombieInItsProcessGroup` in `test/suites`.
 
-**Cost** [recheck-5](recheck-5.md) is open again.
+**Cost** [recheck-5](recheck-5.md) was open again, until the client gave the group a live leader.

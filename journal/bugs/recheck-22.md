@@ -1,6 +1,6 @@
 # recheck-22: the copy of a failed test's TMPDIR fails a later check that TMPDIR is empty
 
-Ids: recheck-22. Tier 3. Status: open
+Ids: recheck-22. Tier 3. Status: fixed
 
 **Found by** an independent model that tested the fixes of test suites. It is a regression of 3b9fa594.
 

@@ -1,6 +1,6 @@
 # recheck-24: a test finds Allstop's own directory in TMPDIR
 
-Ids: recheck-24. Tier 2. Status: open
+Ids: recheck-24. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the fixes of test suites. Release d0559017 passes its case.
 

@@ -1,6 +1,6 @@
 # recheck-25: a full disk hides the failing run of a test that has used the network
 
-Ids: recheck-25. Tier 1. Status: open
+Ids: recheck-25. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the fixes of test suites. Release d0559017 has it too.
 

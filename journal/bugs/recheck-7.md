@@ -1,6 +1,6 @@
 # recheck-7: under `--label`, a test with a socket fails because of a name in TMPDIR
 
-Ids: recheck-7. Tier 2. Status: open
+Ids: recheck-7. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the fixes of test suites. It is a regression of 36b316a3.
 

@@ -1,6 +1,6 @@
 # review-1: a failing test passed without its variables
 
-Ids: review-1, reports/sanitizer_options_variable, reports/ctest_custom_environment. Tier 1. Status: ended
+Ids: review-1, reports/sanitizer_options_variable, reports/ctest_custom_environment. Tier 1. Status: fixed; impossible for masked variables
 
 **Found by** an independent model that read the code against its dependencies, and an independent model that wrote inputs after public bug reports.
 

@@ -1,6 +1,6 @@
 # signals-9: the partial output of a failed generator without inputs counts as up to date after `-t restat`
 
-Ids: signals-9. Tier 1. Status: open
+Ids: signals-9. Tier 1. Status: equal to Ninja
 
 **Found by** an independent model that tested interrupts and timeouts.
 
@@ -15,3 +15,5 @@ Ids: signals-9. Tier 1. Status: open
 **Cost** None.
 
 **End of signals-9.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestScriptRunsWhenNinjaRunsIt`.
+
+**End.** Equal to Ninja: see [rebuild-rules](../rebuild-rules.md), which names the present test.

@@ -1,6 +1,6 @@
 # stops-16: `refresh` logs lines that a late node printed during the stop
 
-Ids: stops-16. Tier 3. Status: open
+Ids: stops-16. Tier 3. Status: fixed
 
 **Found by** an independent model that tested the build clock.
 

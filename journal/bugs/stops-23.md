@@ -1,6 +1,6 @@
 # stops-23: each stop restarts a node's wait for a clock reading
 
-Ids: stops-23. Tier 2. Status: open
+Ids: stops-23. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the fix of [stops-18](stops-18.md). Release d0559017 does not have the bug.
 

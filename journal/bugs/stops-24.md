@@ -1,6 +1,6 @@
 # stops-24: a sleep to a computed deadline ends late after a resume on a slow link
 
-Ids: stops-24. Tier 1. Status: open
+Ids: stops-24. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the fix of [stops-18](stops-18.md). Release d0559017 does not have the bug.
 

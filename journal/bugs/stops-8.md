@@ -1,6 +1,6 @@
 # stops-8: a stop in a storm can be announced later than 230 ms
 
-Ids: stops-8. Tier 2. Status: open
+Ids: stops-8. Tier 2. Status: fixed
 
 **Found by** a comparison of the guarantees with those of d0559017. The fix of [K31](K31.md) had added an exception to them, which has been removed.
 

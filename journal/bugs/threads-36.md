@@ -1,6 +1,6 @@
 # threads-36: one crash fails a build for its memory if its temporaries are many small values
 
-Ids: threads-36. Tier 2. Status: open
+Ids: threads-36. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the fixes of recovery.
 
