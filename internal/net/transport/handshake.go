@@ -22,7 +22,7 @@ import (
 )
 
 // ProtocolVersion is the version of everything sent over a connection. Both ends must have the same.
-const ProtocolVersion = 8
+const ProtocolVersion = 9
 
 const (
 	protocolPrefix = "allstop/"
