@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -95,15 +96,48 @@ func TestStragglerIsRepeated(t *testing.T) {
 	for index := range 10 {
 		manifest, inputs = manifest+fmt.Sprintf("build %d: run\n  script = ../quick.tool %[1]d\n", index), fmt.Sprint(inputs, " ", index)
 	}
-	// The command hangs if it starts within a second of the edge before it.
-	manifest += "build time: run" + inputs + "\n  script = date +%s%N >time\nbuild slow: run time\n  script = ../slow.tool\n"
-	p := newProject(t, cluster, manifest, map[string]string{
-		"quick.tool": "echo >$1", "slow.tool": `[ $(($(date +%s%N) - $(cat time))) -lt 1900000000 ] && sleep 600; echo done >slow`,
+	// Each run hangs until the test kills its sleep.
+	delay := fmt.Sprint("601.", os.Getpid())
+	manifest += "build slow: run" + inputs + "\n  script = ../slow.tool\n"
+	p := newProject(t, cluster, manifest, map[string]string{"quick.tool": "echo >$1", "slow.tool": "sleep " + delay + "; echo done >slow"})
+	running := p.startNinja()
+	firstPID := e2e.WaitForProcess(t, "sleep", delay)
+	var laterPIDs []int
+	harness.WaitUntil(t, "a second run starts", func() bool {
+		laterPIDs = slices.DeleteFunc(e2e.ListProcesses("sleep", delay), func(pid int) bool { return pid == firstPID })
+		return len(laterPIDs) > 0
 	})
-	startTime := time.Now()
-	require.Contains(t, p.runNinja().Stderr, "slow: it is slow, so it also runs on another node")
+	require.NoError(t, unix.Kill(laterPIDs[0], unix.SIGKILL))
+	require.Contains(t, running.requireExit(0), "slow: it is slow, so it also runs on another node")
 	require.Equal(t, "done\n", p.readFile("out/slow"))
-	require.Less(t, time.Since(startTime), harness.Timeout)
+}
+
+func TestRepeatedStragglerBypassesTheCache(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, 3, "--controllers", "1", "--slots", "2")
+	delay := fmt.Sprint("602.", os.Getpid())
+	p := newProject(t, cluster, "build slow: run\n  script = ../slow.tool\n", map[string]string{"slow.tool": "sleep " + delay + "; touch slow"})
+	running := p.startNinja()
+	require.NoError(t, unix.Kill(e2e.WaitForProcess(t, "sleep", delay), unix.SIGKILL))
+	running.requireExit(0) // The cache now has the result, and Ninja's log a short duration.
+	require.NoError(t, os.Remove(p.getPath("out/slow")))
+	adapter := resumeFromBreakpoint(t, p)
+	harness.WaitUntil(t, "two threads run the command", func() bool {
+		require.Empty(t, adapter.TakeEvents("terminated"), "the second thread has taken the cached result")
+		return len(e2e.ListProcesses("sleep", delay)) == 2
+	})
+}
+
+// resumeFromBreakpoint debugs p until its first edge has stopped at a breakpoint, and resumes it.
+func resumeFromBreakpoint(t *testing.T, p *project) *dapclient.Client {
+	ctx, adapter, manifest := harness.NewContext(t), p.cluster.StartAdapter(), p.getPath("out/build.ninja")
+	require.NoError(t, adapter.BeginSession(ctx, "launch", dapclient.Object{"program": manifest, "config": p.cluster.ConfigPath}, func() error {
+		return adapter.SetBreakpoints(ctx, manifest, dap.SourceBreakpoint{Line: 3})
+	}))
+	stop, err := adapter.WaitForStop(ctx)
+	require.NoError(t, err)
+	require.NoError(t, adapter.ContinueBuild(ctx, stop.ThreadId))
+	return adapter
 }
 
 func TestRepeatedStragglerHitsItsBreakpointOnce(t *testing.T) {
@@ -114,13 +148,7 @@ func TestRepeatedStragglerHitsItsBreakpointOnce(t *testing.T) {
 	delay := fmt.Sprint("600.", os.Getpid())
 	p.writeFile("delay", delay)
 	require.NoError(t, os.Remove(p.getPath("out/slow"))) // A small rebuild would stay on the client.
-	ctx, adapter, manifest := harness.NewContext(t), cluster.StartAdapter(), p.getPath("out/build.ninja")
-	require.NoError(t, adapter.BeginSession(ctx, "launch", dapclient.Object{"program": manifest, "config": cluster.ConfigPath}, func() error {
-		return adapter.SetBreakpoints(ctx, manifest, dap.SourceBreakpoint{Line: 3})
-	}))
-	stop, err := adapter.WaitForStop(ctx)
-	require.NoError(t, err)
-	require.NoError(t, adapter.ContinueBuild(ctx, stop.ThreadId))
+	adapter := resumeFromBreakpoint(t, p)
 	harness.WaitUntil(t, "two threads run the command", func() bool {
 		require.Empty(t, adapter.TakeEvents("stopped"))
 		return len(e2e.ListProcesses("sleep", delay)) == 2

@@ -41,6 +41,8 @@ const (
 type Step struct {
 	kind   stepKind
 	fields starlark.StringDict
+	// arguments are those of newRemoteStep.
+	arguments starlark.StringDict
 }
 
 func (s Step) convertToValue() starlark.Value {
@@ -62,7 +64,17 @@ func newRemoteStep(arguments starlark.StringDict) Step {
 	for _, name := range arguments.Keys() {
 		_ = options.SetKey(starlark.String(name), arguments[name]) // A string is hashable.
 	}
-	return Step{kind: stepRemote, fields: starlark.StringDict{"options": options}}
+	return Step{kind: stepRemote, fields: starlark.StringDict{"options": options}, arguments: arguments}
+}
+
+// bypassCache returns s, whose command runs whatever the cache holds if s is a remote step.
+func (s Step) bypassCache(reason string) Step {
+	if s.kind != stepRemote {
+		return s
+	}
+	arguments := maps.Clone(s.arguments)
+	arguments["force"] = starlark.String(reason)
+	return newRemoteStep(arguments)
 }
 
 // NewFailureStep makes the thread fail with its command's output between heading and trailer.

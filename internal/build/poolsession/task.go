@@ -96,7 +96,10 @@ func (t *Task) takeStep(ctx context.Context, next Step) (*ThreadCall, error) {
 	}()
 	for {
 		t.thread.answerCall(next)
-		backup.answerCall(next)
+		if backup.openCall != nil {
+			// The first thread has missed the cache, or must bypass it after a breakpoint.
+			backup.answerCall(next.bypassCache("its first run was slow"))
+		}
 		select {
 		case t.thread.openCall = <-t.thread.calls:
 			if t.hasThreadCalled = true; next.kind == stepRemote && t.thread.openCall.kind != stepRemote {
