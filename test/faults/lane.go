@@ -29,6 +29,8 @@ type lane struct {
 	armed atomic.Pointer[trigger]
 	// hasSuspendedLocalEdge is set once a stop has shown a thread on a suspended client.
 	hasSuspendedLocalEdge, suspendsInEachCycle bool
+	// hasRestartedFailure is set once a thread has been restarted at its failure.
+	hasRestartedFailure, awaitsFailureInEachCycle bool
 
 	mu    sync.Mutex
 	build string
@@ -69,7 +71,8 @@ func (l *lane) isRecovered() bool {
 }
 
 // runBuilds runs builds until finish is closed. If the random suspensions of a lane of Ninja builds have all missed the
-// local edges, it then runs one more, whose client it suspends in each cycle.
+// local edges, it then runs one more, whose client it suspends in each cycle. Likewise, if the random stops have all missed
+// the failures that they were to find, it runs one more build, in which each cycle waits for a failure.
 func (l *lane) runBuilds(ctx context.Context, finish <-chan struct{}) error {
 	for {
 		if err := l.runBuild(ctx); err != nil {
@@ -78,6 +81,9 @@ func (l *lane) runBuilds(ctx context.Context, finish <-chan struct{}) error {
 		select {
 		case <-finish:
 			if l.suspendsInEachCycle = l.isDebugged && l.options.runsNinja && !l.hasSuspendedLocalEdge; l.suspendsInEachCycle {
+				return l.runBuild(ctx)
+			}
+			if l.awaitsFailureInEachCycle = l.isDebugged && l.options.stopsOnFailure && !l.hasRestartedFailure; l.awaitsFailureInEachCycle {
 				return l.runBuild(ctx)
 			}
 			return nil

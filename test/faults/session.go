@@ -194,7 +194,7 @@ func (s *session) stopBuild(ctx context.Context, fault *trigger) bool {
 	fault.fireAt(ctx, phaseStopping)
 	isStopped := false
 	switch {
-	case s.adapter != nil && s.options.stopsOnFailure && s.random.IntN(2) == 0:
+	case s.adapter != nil && s.options.stopsOnFailure && (s.random.IntN(2) == 0 || s.awaitsFailureInEachCycle):
 		isStopped = s.recordRequest(ctx, record.Request{Action: record.ActionBreakpoint, IsDAP: true}, func(ctx context.Context) error {
 			return setExceptionFilters(ctx, s.adapter, "failure")
 		}) && s.waitForStopEvent(ctx, failureTimeout)
@@ -286,7 +286,7 @@ func (s *session) restartThread(ctx context.Context) {
 // restartFailedThreads restarts the threads that are stopped at their failure.
 func (s *session) restartFailedThreads(ctx context.Context) {
 	for _, thread := range s.listThreads(func(thread dapclient.Thread) bool { return thread.Activity == "failed" }) {
-		s.runAction(ctx, record.ActionRestart, thread.ID)
+		s.hasRestartedFailure = s.runAction(ctx, record.ActionRestart, thread.ID) || s.hasRestartedFailure
 	}
 }
 

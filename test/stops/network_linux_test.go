@@ -3,6 +3,7 @@ package stops_test
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -32,21 +33,22 @@ func pauseBuild(t *testing.T, cluster *harness.Cluster, build string) dapclient.
 func TestShownVariableSurvivesTheLossOfAnIsolatedNode(t *testing.T) {
 	t.Parallel()
 	pool, ctx := harness.StartNetworkPool(t, nil, make([][]string, 4)), harness.NewContext(t)
+	directory := t.TempDir()
 	build := pool.Client.SubmitProgram(`
-def read_uuid():
-    return run_command(["cat", "/proc/sys/kernel/random/uuid"]).stdout.strip()
+def run_after_file(name, script):
+    return run_command(["sh", "-c", 'cd "$0"; until test -e %s; do sleep 0.02; done; %s' % (name, script), get_param("directory")]).stdout.strip()
 def main():
-    values = [read_uuid()]
     print("node:", get_node().name)
-    for _ in range(40):
-        values.append(read_uuid())
-        sleep_ms(50)
+    values = [run_after_file("cut", "cat /proc/sys/kernel/random/uuid")]
+    run_after_file("cut", "echo >read")
+    run_after_file("healed", "true")
     return values
-`)
+`, "directory="+directory)
 	_, node, _ := strings.Cut(strings.TrimSpace(pool.Client.WaitForLog(build, "node:")), "node: ")
 	client := attachSession(t, pool, build)
 	pool.Network.CutTraffic(node, "node-*")
-	time.Sleep(300 * time.Millisecond)
+	e2e.CreateFile(t, filepath.Join(directory, "cut"))
+	e2e.WaitForFile(t, filepath.Join(directory, "read"))
 	pool.Client.RunAllstop("pause", build).RequireSuccess(t)
 	_, err := client.WaitForStop(ctx)
 	require.NoError(t, err)
@@ -68,6 +70,7 @@ def main():
 	pool.GetDaemon(node).KillProcess()
 	pool.GetDaemon(node).StartProcess()
 	pool.Network.HealFaults()
+	e2e.CreateFile(t, filepath.Join(directory, "healed"))
 	pool.Client.RunAllstop("resume", build).RequireSuccess(t)
 	require.Contains(t, string(pool.Client.WaitForBuild(build).Result), shown)
 }

@@ -70,14 +70,15 @@ def main():
 	}
 }
 
-// longReplaySource computes for 2 s, and so does its replay. The message is its last call that completes.
+// longReplaySource computes for seconds, and so does its replay. The message is its last call that completes.
 const longReplaySource = `
 def receive_text():
     text = receive_message()
     return text
 def work(parent):
     count = 0
-    while get_time_ms() < 2000:
+    while count < 12000000:
+        get_time_ms()
         for _ in range(100000): count += 1
     save_checkpoint()
     print("counted", count, get_node())
@@ -96,7 +97,12 @@ func startLongReplay(t *testing.T) (cluster *harness.Cluster, build, count strin
 	t.Parallel()
 	cluster = harness.StartCluster(t, 4, "--controllers", "1")
 	build = cluster.SubmitProgram(longReplaySource)
-	return cluster, build, regexp.MustCompile(`counted (\d+)`).FindStringSubmatch(cluster.WaitForLog(build, "received first"))[1]
+	return cluster, build, waitForCount(cluster, build)
+}
+
+// waitForCount returns the thread's variable count, once the thread has received its first message.
+func waitForCount(cluster *harness.Cluster, build string) string {
+	return regexp.MustCompile(`counted (\d+)`).FindStringSubmatch(cluster.WaitForLog(build, "received first"))[1]
 }
 
 // runDebugger runs commands in the thread work, and leaves the build stopped.
@@ -113,17 +119,27 @@ func requireWorkerLine(t *testing.T, snapshot dapclient.Snapshot, marker string)
 
 func TestStopIsCompleteDuringReplayToACheckpoint(t *testing.T) {
 	cluster, build, count := startLongReplay(t)
-	cluster.RunAllstop("restart", build, "2").RequireSuccess(t)
-	snapshot := cluster.PauseBuild(build)
-	require.Equal(t, 2, e2e.FindThread(t, snapshot, "work").Attempt)
+	var snapshot dapclient.Snapshot
+	attempt := 1
+	// A pause that follows the replay rightly finds the thread after its checkpoint. No pause may find it before.
+	harness.WaitUntil(t, "a pause precedes the end of the replay", func() bool {
+		cluster.RunAllstop("restart", build, "2").RequireSuccess(t)
+		attempt++
+		snapshot = cluster.PauseBuild(build)
+		worker := e2e.FindThread(t, snapshot, "work")
+		require.Equal(t, attempt, worker.Attempt)
+		if worker.Frames[0].Line != dapclient.FindLine(longReplaySource, "second = receive_message()") {
+			return true
+		}
+		cluster.RunAllstop("resume", build).RequireSuccess(t)
+		return false
+	})
 	requireWorkerLine(t, snapshot, "save_checkpoint")
 	harness.RequireInOrder(t, runDebugger(t, cluster, build, "print count", "next"), count, `print("counted"`)
 }
 
-// recoverWorker kills the node of the thread work, and returns the first complete stop that shows it on another.
-func recoverWorker(t *testing.T, cluster *harness.Cluster, build, node string, pause func()) (snapshot dapclient.Snapshot) {
-	cluster.KillMember(node)
-	pause()
+// waitForRecoveredWorker returns the first complete stop that shows the thread work on another node than node.
+func waitForRecoveredWorker(t *testing.T, cluster *harness.Cluster, build, node string) (snapshot dapclient.Snapshot) {
 	harness.WaitUntil(t, "the stop is complete after the recovery", func() bool {
 		cluster.RunAllstop("refresh", build).RequireSuccess(t)
 		snapshot = cluster.InspectBuild(build)
@@ -134,9 +150,17 @@ func recoverWorker(t *testing.T, cluster *harness.Cluster, build, node string, p
 
 // No stop has seen the thread, so the log has only the stack of its last call.
 func TestRecoveredThreadIsStoppedAfterItsLastCall(t *testing.T) {
-	cluster, build, count := startLongReplay(t)
-	node := regexp.MustCompile(`node-\d+`).FindString(cluster.WaitForLog(build, "counted"))
-	snapshot := recoverWorker(t, cluster, build, node, func() { cluster.RunAllstop("pause", build) })
+	harness.SkipUnlessLong(t)
+	t.Parallel()
+	// No other node has the thread's label until the build is stopped, so the recovery cannot precede the pause.
+	pool := harness.StartPool(t, nil, [][]string{{"--label", "role=worker"}, nil, nil, nil})
+	cluster := pool.Client
+	build := cluster.SubmitProgram(strings.Replace(longReplaySource, `{"os": "linux"}`, `{"role": "worker"}`, 1))
+	count := waitForCount(cluster, build)
+	pool.Nodes[0].KillProcess()
+	pauseBuild(t, cluster, build)
+	pool.AddNode("--label", "role=worker")
+	snapshot := waitForRecoveredWorker(t, cluster, build, pool.Nodes[0].Name)
 	requireWorkerLine(t, snapshot, `print("received"`)
 	output := runDebugger(t, cluster, build, "print count", "print first", "reverse-next", "present", "thread 2", "next")
 	harness.RequireInOrder(t, output, count, `"first"`, "[past]", "second = receive_message()")
@@ -146,7 +170,8 @@ func TestRecoveredThreadKeepsTheStackOfItsStop(t *testing.T) {
 	cluster, build, count := startLongReplay(t)
 	expected := e2e.FindThread(t, cluster.PauseBuild(build), "work")
 	require.Contains(t, runDebugger(t, cluster, build, "print count"), count)
-	actual := e2e.FindThread(t, recoverWorker(t, cluster, build, expected.Node, func() {}), "work")
+	cluster.KillMember(expected.Node)
+	actual := e2e.FindThread(t, waitForRecoveredWorker(t, cluster, build, expected.Node), "work")
 	actual.Node = expected.Node
 	require.Equal(t, expected, actual)
 	require.Equal(t, "receive", actual.Activity)
