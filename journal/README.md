@@ -162,6 +162,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [design-review](design-review.md) | The review of structure and vocabulary |
 | [test-reliability](test-reliability.md) | Intermittent test failures and their causes |
 | [intermittent-tests](intermittent-tests.md) | Why full runs failed one test each, and how CI schedules tests |
+| [slow-host-failures](slow-host-failures.md) | The cause of each failure of a full run on a slow host |
 | [new-user-and-upgrades](new-user-and-upgrades.md) | The manual followed by a new user, and upgrades with the released binaries |
 | [suite-time](suite-time.md) | The time of `go test ./...` on two cores |
 
@@ -231,6 +232,7 @@ These describe designs that have been replaced. Their measurements explain why.
 | [make](make.md) | Make as one build: scripts in `PATH`, and a jobserver with loans |
 | [path-maps](path-maps.md) | Prefix maps for a team's cache |
 | [stop-phases](stop-phases.md) | Where a stop spends its time on two-core machines, and the designs against that |
+| [where-the-time-goes](where-the-time-goes.md) | The main job on 480 machines beside its limit: phases, tail, and why the last nodes were last |
 | [stops-on-300-machines](stops-on-300-machines.md) | Stops beside the bare barrier and the release, on separate machines |
 | [distant-engineer](distant-engineer.md) | The round trips of a debugger and of a build at 150 ms |
 | [listing-cost](listing-cost.md) | What a listing of stacks waits for: native frames, not JSON |
