@@ -227,6 +227,6 @@ func TestLogsAndStateAreCompactedAndSurviveACutOffEnd(t *testing.T) {
 	require.Equal(t, "ninja: warning: premature end of file; recovering\n", result.Stderr)
 	require.Empty(t, p.requireEdges(nil).Stderr)
 
-	p.writeFile("out/.allstop/state", "# allstop state v4\n")
-	p.requireFailure(2, `has format version "4", expected 1 to 3`)
+	p.writeFile("out/.allstop/state", "# allstop state v5\n")
+	p.requireFailure(2, `has format version "5", expected 1 to 4`)
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Version 2 of the state has the same records as version 3.
-const setStateVersion2 = `sed -i '1s/state v3/state v2/' out/.allstop/state`
+// Version 2 of the state has the same records as version 4.
+const setStateVersion2 = `sed -i '1s/state v4/state v2/' out/.allstop/state`
 
 // The edges are those of CMake's ExternalProject: one replaces a source directory, and the other cannot run twice.
 func TestMigrationDoesNotRepeatLocalScripts(t *testing.T) {

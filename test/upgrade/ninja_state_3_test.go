@@ -46,3 +46,27 @@ func TestBuildDirectoryWithState3KeepsWorking(t *testing.T) {
 	runInProject(t, directory, "echo new > project/first/text.h; "+build)
 	require.Equal(t, "new\npatched\nedited\n", runInProject(t, directory, "cd project/out; cat main.i unpacked"))
 }
+
+// useEmptyInputsArchive sets $archive to a build directory in which the release at commit e8326789 takes a wrong header for up to date.
+// On a node, its generator has opened the header, listed its inputs, and read those as empty.
+const useEmptyInputsArchive = `archive="${archive%/*}/e8326789-ninja.tar.gz"; `
+
+func TestWriteEmptyInputsFixture(t *testing.T) {
+	if *releasedBinary == "" {
+		t.Skip("give -released-binary to write the fixture")
+	}
+	configuration := "export ALLSTOP_CONFIG=" + harness.StartCluster(t, 3, "--controllers", "1").ConfigPath + "; "
+	runInProject(t, harness.CreateSearchableDirectory(t), useEmptyInputsArchive+configuration+`mkdir project; cd project
+echo RED >colors.def; echo generate.sh >.allstopremote; printf '#!/bin/sh\nexec >$1; cat *.def\n' >generate.sh; chmod +x generate.sh
+printf 'rule run\n  command = $script\nbuild names.h: run\n  script = ./generate.sh names.h\nbuild copy: run names.h\n  script = cp names.h copy\n' >build.ninja
+sleep 2; "$allstop" ninja --label os=linux; test ! -s copy; "$allstop" ninja | grep 'no work to do'
+tar --format=posix -czf "$archive" -C /mnt project`)
+}
+
+func TestOutputThatWasBuiltFromEmptyInputsIsBuiltAgain(t *testing.T) {
+	t.Parallel()
+	directory := harness.CreateSearchableDirectory(t)
+	require.Contains(t, runInProject(t, directory, useEmptyInputsArchive+`tar --no-same-owner -xf "$archive"; "$allstop" ninja -C project -d explain 2>&1`), "an earlier release has built names.h")
+	require.Equal(t, "RED\n", harness.ReadFile(t, directory+"/project/copy"))
+	require.Contains(t, runInProject(t, directory, `"$allstop" ninja -C project`), "no work to do")
+}

@@ -137,6 +137,7 @@ func TestUsesOfTimeAreReported(t *testing.T) {
 	for command, expected := range map[string]bool{
 		`cc -Xclang -include-pch -Xclang a.pch -c a.c`: true, `clang -x c-header a.h -o a`: true, `clang -fmodule-file=a=a.bmi -c b.cc`: true,
 		`gcc -x c-header a.h -o a.h.gch`: false, `clang -include a.h -c a.c`: false,
+		`clang -c a.h -o a.tmp`: true, `clang -xc-header a.inc -o a.bin`: true, `clang -c a.hpp -o a.hpp.gch/c`: true,
 	} {
 		require.Equal(t, expected, classifier.ClassifyCommand(Request{Command: command}).UsesFileTimes, command)
 	}

@@ -95,8 +95,10 @@ var (
 	}
 	// precompilationFlags make Clang record or compare the modification times of headers.
 	precompilationFlags = []string{
-		"-include-pch", "-emit-pch", "--precompile", "-emit-module", "-fmodule-file", "-fmodule-output", "-fprebuilt-module-path",
+		"-include-pch", "-emit-pch", "--precompile", "-emit-module", "-fmodule-file", "-fmodule-output", "-fprebuilt-module-path", "-fmodule-header",
 	}
+	// headerExtensions are those of the inputs that Clang precompiles without a flag.
+	headerExtensions = []string{".h", ".H", ".hh", ".hpp", ".hxx", ".cppm", ".ccm", ".cxxm", ".c++m", ".iim", ".iih"}
 )
 
 // cutFlag returns the value of the first of flags that arguments begins with.
@@ -121,7 +123,8 @@ func (t toolCall) checkCompilerFlags(arguments []string) error {
 		case strings.HasPrefix(argument, "-D"):
 			t.checkDefinition(argument[2:])
 		case argument[0] == '-':
-			usesPrecompilation = usesPrecompilation || hasAnyPrefix(argument, precompilationFlags...)
+			usesPrecompilation = usesPrecompilation || hasAnyPrefix(argument, precompilationFlags...) ||
+				hasAnyPrefix(argument, "-x", "--language=") && strings.HasSuffix(argument, "-header")
 			if err := t.checkOtherFlag(arguments, index); err != nil {
 				return err
 			}
@@ -137,7 +140,8 @@ func (t toolCall) checkCompilerFlags(arguments []string) error {
 			t.addReplacedPath(argument)
 			fallthrough
 		default:
-			usesPrecompilation = usesPrecompilation || IsPrecompiledFile(argument) || previous == "-x" && strings.HasSuffix(argument, "-header")
+			usesPrecompilation = usesPrecompilation || IsPrecompiledFile(argument) || (previous == "-x" || previous == "--language") && strings.HasSuffix(argument, "-header") ||
+				slices.Contains(headerExtensions, path.Ext(argument)) && previous != "-include" && previous != "-imacros"
 		}
 	}
 	if usesPrecompilation && (t.executable == nil || strings.Contains(t.name+t.executable.targetName, "clang")) {

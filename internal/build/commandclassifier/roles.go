@@ -25,6 +25,12 @@ func (c *Classifier) FindRole(command string) (role Role, text string) {
 	return RoleTool, a.applyEdits()
 }
 
+// HasAddedProgram reports whether command runs a program that only a pattern admits, or is a script.
+func (c *Classifier) HasAddedProgram(command string) bool {
+	a, isScript := c.analyzeRole(command)
+	return isScript || a.result.HasAddedProgram
+}
+
 func (c *Classifier) analyzeRole(command string) (a *analysis, isScript bool) {
 	a = &analysis{Classifier: c, request: Request{Command: command}, workingDirectory: c.directory, ignoresPlacement: true}
 	err := a.checkScript(command, true)

@@ -1,11 +1,13 @@
 package ninjabuild
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"os"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -13,7 +15,8 @@ import (
 )
 
 const (
-	// checkpointName has the digest and the line count of .ninja_log at the last comparison of the runs, or planMarker.
+	// checkpointName has the digest and the line count of .ninja_log at the last comparison of the runs, followed by the
+	// hash of each entry, or planMarker.
 	checkpointName = stateDirectory + "/checkpoint"
 	// planMarker stays after a plan that was killed.
 	planMarker = "building\n"
@@ -48,12 +51,31 @@ func (b *build) getCheckpointName() string {
 	return fmt.Sprintf("%s-%x", checkpointName, xxhash.Sum64String(b.graph.LogDirectory))
 }
 
-// computeLogDigest covers the fields that `ninja -t restat` and `-t recompact` keep, since CMake and Meson call those without building.
+// hashLogEntry covers the fields that `ninja -t restat` and `-t recompact` keep, since CMake and Meson call those without building.
+func hashLogEntry(output string, entry ninja.LogEntry) uint64 {
+	return mixHash(xxhash.Sum64String(output), uint64(entry.StartMs), uint64(entry.EndMs), entry.CommandHash)
+}
+
 func (b *build) computeLogDigest() (digest uint64) {
 	for output, entry := range b.logs.build.Entries {
-		digest += mixHash(xxhash.Sum64String(output), uint64(entry.StartMs), uint64(entry.EndMs), entry.CommandHash)
+		digest += hashLogEntry(output, entry)
 	}
 	return digest
+}
+
+// hasNewLogEntry reports whether the log has an entry whose hash is not in encodedHashes.
+func (b *build) hasNewLogEntry(encodedHashes []byte) bool {
+	const hashSize = 8
+	isKnown := make(map[uint64]bool, len(encodedHashes)/hashSize)
+	for ; len(encodedHashes) >= hashSize; encodedHashes = encodedHashes[hashSize:] {
+		isKnown[binary.LittleEndian.Uint64(encodedHashes)] = true
+	}
+	for output, entry := range b.logs.build.Entries {
+		if !isKnown[hashLogEntry(output, entry)] {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *build) writeCheckpoint(content string) error {
@@ -65,7 +87,11 @@ func (b *build) writeCheckpoint(content string) error {
 
 // recordComparison must follow the saving of the runs that a comparison has updated.
 func (b *build) recordComparison() error {
-	return b.writeCheckpoint(fmt.Sprintf("%x %d\n", b.computeLogDigest(), b.logs.build.CountLines()))
+	content := fmt.Appendf(nil, "%x %d\n", b.computeLogDigest(), b.logs.build.CountLines())
+	for output, entry := range b.logs.build.Entries {
+		content = binary.LittleEndian.AppendUint64(content, hashLogEntry(output, entry))
+	}
+	return b.writeCheckpoint(string(content))
 }
 
 // findForeignActivity returns nil unless a build was killed, or Ninja or an earlier release has logged an edge, since the last comparison.
@@ -74,13 +100,17 @@ func (b *build) findForeignActivity() *activity {
 	startTime, endTime := b.files.statFile(b.getCheckpointName()).time, b.logs.buildFile.status.time
 	var digest uint64
 	var lineCount int
-	_, _ = fmt.Sscanf(content, "%x %d", &digest, &lineCount)
+	firstLine, encodedHashes, _ := strings.Cut(content, "\n")
+	_, _ = fmt.Sscanf(firstLine, "%x %d", &digest, &lineCount)
 	switch log := b.logs.build; {
 	case content == planMarker || b.files.statFile(b.getLockName()).time > startTime:
 		// The commands of a killed build can outlive it.
 		endTime = math.MaxInt64
 	// A repeated edge can have the same line, so a log with the same digest must also have the same length, or be compacted.
 	case digest == b.computeLogDigest() && (log.CountLines() == lineCount || log.CountLines() == len(log.Entries)):
+		return nil
+	// A compaction also drops the entries of removed edges.
+	case encodedHashes != "" && log.CountLines() == len(log.Entries) && !b.hasNewLogEntry([]byte(encodedHashes)):
 		return nil
 	}
 	return &activity{startTime: startTime, unobservedPeriods: []period{{startTime, endTime}}}

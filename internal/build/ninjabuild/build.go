@@ -283,10 +283,13 @@ func (b *build) loadGraph() (*scan, error) {
 		b.printer.printWarning(fmt.Sprintf("phony target '%s' names itself as an input; ignoring [-w phonycycle=warn]", edge.GetName()))
 	}
 	foreignActivity, lineCount := b.findForeignActivity(), b.logs.build.CountLines()
-	if b.state.previous != nil {
+	switch {
+	case b.state.previous != nil:
 		err = b.migrateState()
-	} else if b.state.hasVersion2 {
+	case b.state.hasVersion2:
 		err = b.migrateStateV2()
+	case b.state.hasVersion3:
+		err = b.migrateStateV3()
 	}
 	if err == nil {
 		err = errors.Join(b.logs.compactLogs(b.graph, false), b.relocateRuns(), b.state.compactState(b.logs.build))

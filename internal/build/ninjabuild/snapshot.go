@@ -18,7 +18,7 @@ import (
 const (
 	snapshotName = stateDirectory + "/snapshot"
 	// snapshotVersion is part of the request. It must change with the format, and with the rules for what is out of date.
-	snapshotVersion = 4
+	snapshotVersion = 5
 	// An entry is a signature, a byte that is 1 if links are followed, and a path that a NUL ends.
 	entryPrefixSize  = 9
 	typicalEntrySize = 96

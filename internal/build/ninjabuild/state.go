@@ -28,7 +28,9 @@ const (
 	// stateDirectory is relative to the build directory.
 	stateDirectory    = ".allstop"
 	stateHeaderPrefix = "# allstop state v"
-	stateHeader       = stateHeaderPrefix + "3\n"
+	stateHeader       = stateHeaderPrefix + "4\n"
+	// stateHeaderV3 precedes the same records. Its writer has accepted the outputs of commands that had seen empty or stale inputs.
+	stateHeaderV3 = stateHeaderPrefix + "3\n"
 	// stateHeaderV2 precedes the same records. Its writer has left wrong outputs with valid lines in .ninja_log.
 	stateHeaderV2 = stateHeaderPrefix + "2\n"
 	stateName     = stateDirectory + "/state"
@@ -58,8 +60,8 @@ type state struct {
 	recordCount    int
 	// previous is set if the file has format version 1.
 	previous *pb.NinjaStateV1
-	// hasVersion2 is set until a file of format version 2 is migrated.
-	hasVersion2 bool
+	// hasVersion2 and hasVersion3 are set until a file of that format version is migrated.
+	hasVersion2, hasVersion3 bool
 }
 
 // lockState waits until no other process builds in the directory. A build that one of its commands has started, and one
@@ -103,9 +105,12 @@ func loadState(files *directory) (*state, error) {
 		rest, s.hasVersion2 = bytes.CutPrefix(content, []byte(stateHeaderV2))
 	}
 	if !hasHeader && !s.hasVersion2 {
+		rest, s.hasVersion3 = bytes.CutPrefix(content, []byte(stateHeaderV3))
+	}
+	if !hasHeader && !s.hasVersion2 && !s.hasVersion3 {
 		if version, isNewer := bytes.CutPrefix(content, []byte(stateHeaderPrefix)); isNewer && bytes.Contains(version, []byte("\n")) {
 			version, _, _ = bytes.Cut(version, []byte("\n"))
-			err = fmt.Errorf("%s has format version %.10q, expected 1 to 3; remove it, or use a newer allstop", files.resolvePath(s.file.name), version)
+			err = fmt.Errorf("%s has format version %.10q, expected 1 to 4; remove it, or use a newer allstop", files.resolvePath(s.file.name), version)
 		}
 		s.runs, s.previous = map[string]*pb.NinjaRun{}, parseStateV1(content)
 		return s, err

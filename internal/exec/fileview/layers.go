@@ -24,6 +24,9 @@ import (
 // user reuse it. The kernel does not notice a change to the layer at a path that it has already looked up. A session
 // therefore updates each path just before its first lookup, and the entries of a directory just before its first listing.
 // Most paths are already up to date. Paths that the command never looks up may be stale.
+//
+// A listing must therefore look up no entry of the lower layer, so a user's file system is mounted with xino=off. A tree has
+// xino=on, since materializeChildren updates all entries of a directory when the command opens it.
 
 const (
 	maxIdleLayerCount = 64

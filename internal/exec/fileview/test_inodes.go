@@ -25,6 +25,16 @@ func newTypedInode(inode uint64, mode uint32) typedInode {
 	return typedInode{inode, mode & filestamp.TypeMask}
 }
 
+// overlayInode identifies a file of an overlay. Its directories and the other files of each layer may have separate devices.
+type overlayInode struct {
+	device uint64
+	typedInode
+}
+
+func newOverlayInode(stamp filestamp.Stamp) overlayInode {
+	return overlayInode{stamp.Device, newTypedInode(stamp.Inode, stamp.Mode)}
+}
+
 // outputInodes lets the files that a test leaves keep their inode numbers on the client. A new file or directory in the project shows
 // the number of an empty one that the client has reserved for it. The client refuses a change whose number it cannot keep.
 type outputInodes struct {
@@ -44,12 +54,20 @@ func newOutputInodes() outputInodes {
 }
 
 // findNewInode returns the number of the new file at name, which has key in the overlay. directory is its nearest ancestor that the client has.
-func (s *Session) findNewInode(name string, key typedInode, directory *entry) (inode uint64, err error) {
+func (s *Session) findNewInode(name string, isDeleted bool, key overlayInode, directory *entry) (inode uint64, err error) {
 	t := s.statuses
 	if inode = t.newInodes[key]; inode != 0 {
 		return inode, nil
 	}
-	if directory.isInRoot {
+	var upper filestamp.Stamp
+	if !isDeleted {
+		upper = filestamp.ReadStamp(s.getUpperLayer() + name)
+	}
+	// The overlay gives a directory another number each time that the kernel has evicted it.
+	if upper.IsDirectory() {
+		inode = t.outputs.shown[newTypedInode(upper.Inode, upper.Mode)]
+	}
+	if inode == 0 && directory.isInRoot {
 		if inode, err = s.reserveInode(name, key.fileType, directory); err != nil {
 			return 0, err
 		}
@@ -57,8 +75,7 @@ func (s *Session) findNewInode(name string, key typedInode, directory *entry) (i
 	if inode == 0 {
 		inode = t.takeArbitraryInode()
 	}
-	t.newInodes[key] = inode
-	if upper := filestamp.ReadStamp(s.getUpperLayer() + name); upper.Exists() {
+	if t.newInodes[key] = inode; upper.Exists() {
 		t.outputs.shown[newTypedInode(upper.Inode, upper.Mode)] = inode
 	}
 	return inode, nil

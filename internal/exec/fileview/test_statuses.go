@@ -30,11 +30,10 @@ const (
 // Invariant: an entry with a fact is the client's file until isNameReleased is set, and originals then has its inode.
 type testStatuses struct {
 	// byPath holds the client's answers, and nil for a path that it has not described. isListed is the set of directories whose entries it has.
-	byPath   map[string]*pb.FileStatus
-	isListed map[string]bool
-	// originals and newInodes are keyed by the overlay's inode numbers.
-	originals map[uint64]*entry
-	newInodes map[typedInode]uint64
+	byPath    map[string]*pb.FileStatus
+	isListed  map[string]bool
+	originals map[overlayInode]*entry
+	newInodes map[overlayInode]uint64
 	outputs   outputInodes
 	// isClientInode is the set of the client's numbers in byPath. The numbers of new files from firstNewInode up to nextInode avoid them.
 	isClientInode map[uint64]bool
@@ -46,7 +45,7 @@ type testStatuses struct {
 
 func newTestStatuses() *testStatuses {
 	return &testStatuses{
-		byPath: map[string]*pb.FileStatus{}, isListed: map[string]bool{}, originals: map[uint64]*entry{}, newInodes: map[typedInode]uint64{}, outputs: newOutputInodes(),
+		byPath: map[string]*pb.FileStatus{}, isListed: map[string]bool{}, originals: map[overlayInode]*entry{}, newInodes: map[overlayInode]uint64{}, outputs: newOutputInodes(),
 		isClientInode: map[uint64]bool{}, nextInode: firstNewInode, renamedFiles: map[*os.File]string{},
 	}
 }
@@ -63,7 +62,7 @@ func (t *testStatuses) closeFiles() {
 }
 
 // findOriginal returns the client's file that has inode in the overlay, or nil for a new file. e is the entry of its path, or nil.
-func (t *testStatuses) findOriginal(e *entry, inode uint64) *entry {
+func (t *testStatuses) findOriginal(e *entry, inode overlayInode) *entry {
 	if e != nil && e.fact != nil && !e.isNameReleased {
 		return e
 	}
@@ -102,7 +101,7 @@ func (s *Session) trackOriginal(tid int, e *entry, effect intercept.Effect) erro
 	}
 	info, err := file.Stat()
 	if err == nil {
-		s.statuses.originals[filestamp.NewStamp(info).Inode], e.isNameReleased = e, true
+		s.statuses.originals[newOverlayInode(filestamp.NewStamp(info))], e.isNameReleased = e, true
 	}
 	if effect&intercept.Reads == 0 {
 		return errors.Join(err, file.Close())
@@ -153,6 +152,12 @@ func (s *Session) findOpenPath(name string) (e, directory *entry) {
 	return s.findEntry(name), directory
 }
 
+// hasLookedUp reports whether the kernel has the final version of name: the test has used that path, or has created it.
+func (s *Session) hasLookedUp(name string) bool {
+	e := s.findEntry(name)
+	return e != nil && (e.isUsed || e.layerNode != nil) || filestamp.ReadStamp(s.getUpperLayer()+name).Exists()
+}
+
 // runTranslation calls translate, unless the session has ended, and kills the test if that fails.
 func (s *Session) runTranslation(translate func() error) error {
 	s.mutex.Lock()
@@ -184,13 +189,15 @@ func (s *Session) TranslateStatus(tid int, name string, isInOverlay bool, status
 }
 
 func (s *Session) translateOverlayStatus(tid int, name string, status *intercept.FileStatus) error {
-	isDeleted := strings.HasSuffix(name, deletedSuffix) && filestamp.ReadStamp(getSandboxPath(tid, name)).Inode != status.Inode
+	key := overlayInode{status.Device, newTypedInode(status.Inode, status.Mode)}
+	// A lookup of a name that the test has not used could make the kernel keep a placeholder.
+	isDeleted := strings.HasSuffix(name, deletedSuffix) && (!s.hasLookedUp(name) || newOverlayInode(filestamp.ReadStamp(getSandboxPath(tid, name))) != key)
 	if isDeleted {
 		name = strings.TrimSuffix(name, deletedSuffix)
 	}
 	e, directory := s.findOpenPath(name)
 	isDirectory := status.Mode&filestamp.TypeMask == filestamp.TypeDirectory
-	original := s.statuses.findOriginal(e, status.Inode)
+	original := s.statuses.findOriginal(e, key)
 	client, err := s.findStatus(cmp.Or(original, directory).path)
 	if err != nil {
 		return err
@@ -199,7 +206,7 @@ func (s *Session) translateOverlayStatus(tid int, name string, status *intercept
 		if client.Mode&setgidBit != 0 && client.GroupId != status.GroupID {
 			return fmt.Errorf("it examines %s, which inherits the gid %d from its directory", name, client.GroupId)
 		}
-		if status.Inode, err = s.findNewInode(name, newTypedInode(status.Inode, status.Mode), directory); err == nil && isDirectory && !isDeleted {
+		if status.Inode, err = s.findNewInode(name, isDeleted, key, directory); err == nil && isDirectory && !isDeleted {
 			status.LinkCount, err = countLinksOfNewDirectory(getSandboxPath(tid, name), status.LinkCount, client.CountsSubdirectories)
 		}
 		return err
@@ -257,7 +264,7 @@ func countLinksOfNewDirectory(agentPath string, nodeCount uint32, countsSubdirec
 }
 
 // TranslateEntries implements intercept.StatusTranslator.
-func (s *Session) TranslateEntries(name string, entries []intercept.DirectoryEntry) error {
+func (s *Session) TranslateEntries(tid int, name string, entries []intercept.DirectoryEntry) error {
 	return s.runTranslation(func() error {
 		t := s.statuses
 		directory, ancestor := s.findOpenPath(name)
@@ -277,7 +284,14 @@ func (s *Session) TranslateEntries(name string, entries []intercept.DirectoryEnt
 			e := cmp.Or(map[string]*entry{".": directory, "..": directory.parent}[listed.Name], directory.children[listed.Name])
 			// A name that the test has not looked up is the client's if the client has it.
 			client := t.byPath[directory.path+"/"+listed.Name]
-			if original := t.findOriginal(e, listed.Inode); original != nil {
+			childPath, key := path.Join(name, listed.Name), overlayInode{typedInode: newTypedInode(listed.Inode, listed.Mode)}
+			// d_ino has no device, and differs from st_ino for a directory or a copied file. A file of the upper layer hides any placeholder.
+			if (e == nil && client == nil || e != nil && t.findOriginal(e, key) == nil) && filestamp.ReadStamp(s.getUpperLayer()+childPath).Exists() {
+				if stamp := filestamp.ReadStamp(getSandboxPath(tid, childPath)); stamp.Exists() {
+					key = newOverlayInode(stamp)
+				}
+			}
+			if original := t.findOriginal(e, key); original != nil {
 				var err error
 				if client, err = s.findStatus(original.path); err != nil {
 					return err
@@ -287,7 +301,7 @@ func (s *Session) TranslateEntries(name string, entries []intercept.DirectoryEnt
 			}
 			if entries[index].Inode = client.GetInode(); client == nil {
 				var err error
-				if entries[index].Inode, err = s.findNewInode(path.Join(name, listed.Name), newTypedInode(listed.Inode, listed.Mode), ancestor); err != nil {
+				if entries[index].Inode, err = s.findNewInode(childPath, false, key, ancestor); err != nil {
 					return err
 				}
 			}

@@ -24,5 +24,5 @@ type StatusTranslator interface {
 	// It returns false if the kernel's own result is right.
 	TranslateStatus(tid int, path string, isInOverlay bool, status *FileStatus) (isTranslated bool, err error)
 	// TranslateEntries receives a directory of the overlay.
-	TranslateEntries(path string, entries []DirectoryEntry) error
+	TranslateEntries(tid int, path string, entries []DirectoryEntry) error
 }

@@ -128,7 +128,7 @@ func (s *Server) answerListingCall(c *call) (*reply, error) {
 		name, _, _ := bytes.Cut(content[offset+entryNameOffset:], []byte{0})
 		entries, offsets = append(entries, DirectoryEntry{string(name), binary.NativeEndian.Uint64(content[offset:]), uint32(content[offset+entryTypeOffset]) << 12}), append(offsets, offset)
 	}
-	if err := s.config.Statuses.TranslateEntries(path, entries); err != nil {
+	if err := s.config.Statuses.TranslateEntries(c.tid, path, entries); err != nil {
 		return nil, err
 	}
 	for index, offset := range offsets {

@@ -57,9 +57,13 @@ func mountRoots(request *PrepareRequest, mountSandbox func(*PrepareRequest) erro
 		}
 	}
 	// Without volatile, the end of each command would sync the whole file system of the upper layer. Without
-	// index=off, the upper layer could not also be a lower layer of a session's overlay. Without xino, layers on
-	// different file systems would give their files different device numbers.
-	options := fmt.Sprintf("userxattr,volatile,index=off,xino=on,upperdir=%s,workdir=%s,lowerdir=%s", layers[0], layers[1], strings.Join(layers[2:], ":"))
+	// index=off, the upper layer could not also be a lower layer of a session's overlay. xino gives all files one device number,
+	// but makes a listing look up every entry, which the lower layer of a root overlay has only as a placeholder then.
+	xino := "on"
+	if overlay.IsRoot {
+		xino = "off"
+	}
+	options := fmt.Sprintf("userxattr,volatile,index=off,xino=%s,upperdir=%s,workdir=%s,lowerdir=%s", xino, layers[0], layers[1], strings.Join(layers[2:], ":"))
 	if err := mountFileSystem("overlay", target, unix.MS_NODEV, options); err != nil {
 		return fmt.Errorf("%w; to show a command its source and build directories, a node needs Linux 5.11 with overlayfs, "+
 			"and a data directory on a local file system that is not itself an overlay", err)
