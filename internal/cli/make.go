@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"runtime"
 	"strings"
 	"syscall"
@@ -35,9 +36,14 @@ Only --config, --priority and --share before all other arguments are Allstop's.`
 		if err != nil {
 			return err
 		}
+		ignoresInterrupts := signal.Ignored(os.Interrupt)
 		// Make deletes its partial targets after SIGQUIT too.
 		ctx, stop := notifyOfInterrupts(command.Context(), syscall.SIGQUIT)
 		defer stop()
+		if ignoresInterrupts {
+			// So does Make, as in a background job of a script.
+			signal.Ignore(os.Interrupt)
+		}
 		return app.runMake(ctx, arguments)
 	}
 	return command
@@ -61,10 +67,11 @@ func (app *application) runMake(ctx context.Context, arguments []string) error {
 		}
 		fmt.Fprintf(app.Stderr, "allstop: %s. The build runs on this machine.\n", strings.Join(strings.Fields(err.Error()), " "))
 	}
+	env := os.Environ()
 	if !invocation.HasJobCount {
-		argv = append([]string{"make", fmt.Sprint("-j", runtime.GOMAXPROCS(0))}, arguments...)
+		env = remotemake.AddFlags(env, fmt.Sprint("-j", runtime.GOMAXPROCS(0)))
 	}
-	return withExitCode(exitUsage, syscall.Exec(program, argv, os.Environ()))
+	return withExitCode(exitUsage, syscall.Exec(program, argv, env))
 }
 
 func (app *application) runMakeOnPool(ctx context.Context, argv []string, invocation remotemake.Invocation) error {

@@ -115,3 +115,35 @@ func TestRecipeThatIgnoresAnInterruptCanStillCompile(t *testing.T) {
 	require.Equal(t, 130, client.ProcessState.ExitCode(), p.readLog())
 	require.FileExists(t, p.getPath("unit.o"))
 }
+
+func TestRecipesInheritIgnoredSignals(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, harness.BorrowCluster(t), map[string]string{"Makefile": "all:\n>@kill -HUP 0; kill -INT 0; $(CC) -c unit.c\n", "unit.c": "int unit;\n"})
+	command := p.newMakeCommand()
+	command.Path, command.Args = "/bin/sh", append([]string{"sh", "-c", `trap '' HUP INT; exec "$@"`, "sh"}, command.Args...)
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	result := harness.RunCommand(t, command)
+	result.RequireSuccess(t)
+	require.Contains(t, []string{"node", "cache"}, listLocations(result.Stderr)["unit.o"], result.Stderr)
+}
+
+func TestStateDirectoryLeavesNoTrace(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "git")
+	p := newProject(t, harness.BorrowCluster(t), map[string]string{
+		"Makefile": "status: unit.o\n>@git init -q 2>/dev/null; git status --porcelain\ndistclean: unit.o\n>@rm -rf .allstop\n", "unit.c": "int unit;\n",
+	})
+	for range 2 {
+		require.Equal(t, "?? Makefile\n?? unit.c\n?? unit.o\n", p.runMake("-s").RequireSuccess(t))
+	}
+	p.writeFile("unit.c", "int changed;\n")
+	p.runMake("-B", "distclean").RequireSuccess(t)
+	require.NoDirExists(t, p.getPath(".allstop"))
+}
+
+func TestBuildRunsWithoutAStateDirectory(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, harness.BorrowCluster(t), map[string]string{"Makefile": "all: unit.o\n", "unit.c": "int unit;\n", ".allstop": "a file\n"})
+	p.runMake().RequireSuccess(t)
+	require.FileExists(t, p.getPath("unit.o"))
+}

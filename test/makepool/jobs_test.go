@@ -76,3 +76,30 @@ func TestSerialBuildsStaySerial(t *testing.T) {
 		require.Equal(t, strings.Repeat("+-()", unitCount), harness.ReadFile(t, p.getPath("events")))
 	}
 }
+
+func TestMakefileCanDemandASerialBuildWithoutAPool(t *testing.T) {
+	t.Parallel()
+	p := newWideProject(t, harness.BorrowCluster(t), "MAKEFLAGS += -j1\n")
+	command := p.newMakeCommand()
+	command.Env = append(command.Env, "ALLSTOP_CONFIG=")
+	harness.RunCommand(t, command).RequireSuccess(t)
+	require.Equal(t, strings.Repeat("+-()", unitCount), harness.ReadFile(t, p.getPath("events")))
+}
+
+// In each Makefile, all holders of tokens come to wait for a job that has lent its own.
+func TestJobContinuesWithoutItsToken(t *testing.T) {
+	t.Parallel()
+	for name, recipe := range map[string]string{
+		"flock":  "flock lock $(CC) -c unit.c -o $@",
+		"poll":   "until mkdir lock; do :; done 2>/dev/null; $(CC) -c unit.c -o $@; rmdir lock",
+		"probes": "$(CC) -c unit.c -o $@ $(shell $(CC) -c unit.c -o probe.o && $(CC) -c unit.c -o probe.o)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newProject(t, harness.BorrowCluster(t), map[string]string{"Makefile": ".PHONY: all\nall: 1.o 2.o 3.o 4.o 5.o\n%.o:\n>@" + recipe + "\n", "unit.c": "int unit;\n"})
+			result := p.runMake()
+			result.RequireSuccess(t)
+			require.Contains(t, []string{"node", "cache"}, listLocations(result.Stderr)["5.o"], result.Stderr)
+		})
+	}
+}

@@ -77,3 +77,24 @@ func TestInterruptRemovesThePartialTarget(t *testing.T) {
 		require.FileExists(t, p.getPath("unit.o"))
 	}
 }
+
+func TestRestartRemovesThePartialTargetAndKeepsTheTokens(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, 3, "--slots", "1")
+	blocker := takeAllSlots(t, cluster)
+	p := newProject(t, cluster, map[string]string{
+		"Makefile": ".PHONY: all\nall: 1.o 2.o 3.o 4.o table\n%.o:\n>@$(CC) -c unit.c -o $@\n" +
+			"table:\n>@(echo first; echo >>starts; until test -e gate; do sleep 0.05; done; echo second) >$@\n",
+		"unit.c": "int unit;\n",
+	})
+	client, build := p.startMake()
+	p.waitForFile("starts")
+	debugger := cluster.NewCommand("debug", "--attach", build)
+	debugger.Stdin = strings.NewReader("thread apply name=make restart\ndetach\n")
+	harness.RunCommand(t, debugger).RequireSuccess(t)
+	harness.WaitUntil(t, "the recipe has started again", func() bool { return harness.ReadFile(t, p.getPath("starts")) == "\n\n" })
+	cluster.RunAllstop("kill", blocker).RequireSuccess(t)
+	p.writeFile("gate", "")
+	require.NoError(t, client.Wait(), p.readLog())
+	require.Equal(t, "first\nsecond\n", harness.ReadFile(t, p.getPath("table")))
+}

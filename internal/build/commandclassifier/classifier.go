@@ -78,7 +78,7 @@ type Classifier struct {
 	environmentProblem string
 	// unsentVariables are set, may be read by a tool, and do not reach the pool.
 	unsentVariables []string
-	// executables maps a program's word, or its absolute path if the word has a slash, to an *executable.
+	// executables maps an executableVersion, or a compiler and its replacedCache, to an *executable.
 	executables sync.Map
 	// localEnvironment is that of a local command, and homeDirectory its HOME.
 	localEnvironment []string

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"allstop/internal/base/filestamp"
 )
 
 // compilerCaches run the compiler in their first argument, or the one that they are named after, and give its result.
@@ -36,9 +38,6 @@ func (a *analysis) findExecutable(program string) *executable {
 	if strings.Contains(program, "/") {
 		program = resolveProgramPath(a.workingDirectory, program)
 	}
-	if known, found := a.executables.Load(program); found {
-		return known.(*executable)
-	}
 	var candidates []string
 	if path.IsAbs(program) {
 		candidates = []string{program}
@@ -48,20 +47,43 @@ func (a *analysis) findExecutable(program string) *executable {
 	}
 	var replacedCache *executable
 	for _, candidate := range candidates {
-		found := examineExecutable(candidate)
+		found := a.recallExecutable(candidate)
 		switch {
 		case found == nil && candidate == program:
 			return nil
 		case found == nil:
 		case slices.Contains(compilerCaches, found.targetName) && found.targetName != path.Base(program):
 			replacedCache = cmp.Or(replacedCache, found)
+		case replacedCache == nil:
+			return found
 		default:
-			found.replacedCache = replacedCache
-			known, _ := a.executables.LoadOrStore(program, found)
+			cached := *found
+			cached.replacedCache = replacedCache
+			known, _ := a.executables.LoadOrStore([2]*executable{found, replacedCache}, &cached)
 			return known.(*executable)
 		}
 	}
 	return nil
+}
+
+// executableVersion is a key of Classifier.executables.
+type executableVersion struct {
+	path  string
+	stamp filestamp.Stamp
+}
+
+// recallExecutable is examineExecutable, once for each version of the file. A build can install or replace a program at any time.
+func (c *Classifier) recallExecutable(executablePath string) *executable {
+	info, err := os.Stat(executablePath)
+	if err != nil {
+		return nil
+	}
+	version := executableVersion{executablePath, filestamp.NewStamp(info)}
+	known, found := c.executables.Load(version)
+	if !found {
+		known, _ = c.executables.LoadOrStore(version, examineExecutable(executablePath))
+	}
+	return known.(*executable)
 }
 
 // resolveProgramPath returns the absolute form of name. Like the kernel, and unlike resolvePath, it follows the links before each "..".

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 )
@@ -25,6 +26,8 @@ type driverSearch struct {
 	// prefixes has the values of -B, each after a NUL. linkerName is ld, or the name that -fuse-ld selects.
 	prefixes, linkerName string
 	isLink               bool
+	// directoryStamps changes when the build installs a program in PATH or at a prefix.
+	directoryStamps string
 }
 
 // checkSubprograms adds a missing pattern for each unknown program or file of flags that the driver may use.
@@ -48,6 +51,11 @@ func (t toolCall) checkSubprograms(arguments []string) {
 			search.linkerName = "ld." + linker
 		} else if found && !t.findExecutable(linker).isKnownTool() {
 			unknownPaths = append(unknownPaths, linker)
+		}
+	}
+	for _, directory := range slices.Concat(filepath.SplitList(t.variables["PATH"]), filepath.SplitList(t.variables["COMPILER_PATH"]), strings.Split(search.prefixes, "\x00")[1:]) {
+		if info, err := os.Stat(t.resolveSearchPath(directory)); err == nil {
+			search.directoryStamps += strconv.FormatInt(info.ModTime().UnixNano(), 16) + " "
 		}
 	}
 	listPaths, _ := t.driverSearches.LoadOrStore(search, sync.OnceValue(func() []string { return t.listUnknownPaths(search) }))

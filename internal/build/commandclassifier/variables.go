@@ -23,7 +23,7 @@ var ForwardedVariables = []string{
 var UnsupportedVariables = []string{"LD_PRELOAD", "LD_AUDIT", "CCC_OVERRIDE_OPTIONS", "DEPENDENCIES_OUTPUT", "SUNPRO_DEPENDENCIES"}
 
 // toolVariable matches the families of names that GCC, Clang, their linkers, the dynamic loader and `cd` read, now or in a later version.
-var toolVariable = regexp.MustCompile(`^(GCC|CLANG|LIBCLANG|LLVM|LLD|LD|MOLD|COLLECT|CCC|CC_PRINT|CC_LOG|RC_DEBUG|RC_CC|FORCE_CLANG|SCE|NCC|XCC)_|` +
+var toolVariable = regexp.MustCompile(`^(GCC|CLANG|LIBCLANG|LLVM|LLD|LD|MOLD|COLLECT|CCC|CC_PRINT|CC_LOG|RC_DEBUG|RC_CC|FORCE_CLANG|SCE|NCC|XCC|CXX_MODULE|OFFLOAD_TARGET|EXPERIMENTAL_SARIF)_|` +
 	`_(DEPLOYMENT_TARGET|INCLUDE_PATH)$|^(LPATH|OBJECT_MODE|AS_SECURE_LOG_FILE|INCLUDE|LIB|CL|_CL_|VCINSTALLDIR|VCToolsInstallDir|GLIBC_TUNABLES|LOCPATH|GCONV_PATH|CDPATH)$`)
 
 // neutralToolVariable matches the names in those families that only build systems, containers and compiled programs read.
@@ -31,6 +31,9 @@ var neutralToolVariable = regexp.MustCompile(`^(GCC|CLANG|LLVM)_(VERSION|DIR|ROO
 
 // clangVariable matches the families of toolVariable that GCC and GNU Binutils do not read.
 var clangVariable = regexp.MustCompile(`^(CLANG|LIBCLANG|CCC|CC_PRINT|CC_LOG|RC_DEBUG|RC_CC|FORCE_CLANG|SCE|NCC|XCC)_`)
+
+// ownDirectoryLink matches the link that leads each process to its own working directory.
+var ownDirectoryLink = regexp.MustCompile(`^/+proc/+(thread-)?self/+cwd\b`)
 
 // mayReadVariable reports whether a program of the command may read name, which toolVariable matches.
 func (a *analysis) mayReadVariable(name string) bool {
@@ -69,7 +72,7 @@ func SelectVariables(config Config) (variables map[string]string, problem string
 			variables[name] = value
 		case slices.Contains(UnsupportedVariables, name) && value != "":
 			problem = name + " is set"
-		case name == "PWD" && value != config.Directory && isSameFile(value, config.Directory):
+		case name == "PWD" && value != config.Directory && isSameFile(ownDirectoryLink.ReplaceAllLiteralString(value, config.Directory), config.Directory):
 			// Compilers write this spelling of the directory into debug information.
 			variables[name] = value
 		}

@@ -173,7 +173,9 @@ func (s *Session) StartBuild(ctx context.Context, description BuildDescription) 
 		if submission, err = s.prepareSubmission(description); err != nil {
 			return err
 		}
-		stagingErr = s.Staging.CreateDirectory()
+		if stagingErr = s.Staging.CreateDirectory(); stagingErr == nil {
+			exclusion.HideStateDirectory(s.Directory)
+		}
 		return stagingErr
 	})
 	err = s.Capacity.measurePool(ctx, s.pool)
@@ -193,8 +195,8 @@ func (s *Session) StartBuild(ctx context.Context, description BuildDescription) 
 	runner.Close()
 	// DATA_LOSS means that the nodes refuse the controllers.
 	isPoolUnusable := status.Code(err) == codes.Unavailable || status.Code(err) == codes.DataLoss
-	// The state directory may belong to another user, as after `sudo allstop ninja install`.
-	if (isPoolUnusable || errors.Is(stagingErr, os.ErrPermission)) && s.Config.Options.GetDebugSession() == "" {
+	// The state directory may belong to another user, as after `sudo allstop ninja install`, or be on a read-only mount.
+	if (isPoolUnusable || stagingErr != nil) && s.Config.Options.GetDebugSession() == "" {
 		err = fmt.Errorf("%w: %w", ninjabuild.ErrUnavailable, err)
 	}
 	return errors.Join(err, s.closeFiles())

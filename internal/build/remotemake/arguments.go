@@ -3,6 +3,8 @@ package remotemake
 import (
 	"path/filepath"
 	"strings"
+
+	"allstop/internal/base/keyvalue"
 )
 
 // Invocation is what Allstop needs to know of Make's arguments.
@@ -26,6 +28,21 @@ func ParseInvocation(arguments []string, flagVariables ...string) Invocation {
 		invocation.HasJobCount = invocation.HasJobCount || parseOptions(words).HasJobCount
 	}
 	return invocation
+}
+
+// AddFlags returns env with flags among the options of MAKEFLAGS. Unlike an argument, such a -j yields to that of a makefile.
+func AddFlags(env []string, flags string) []string {
+	var makeFlags string
+	for _, entry := range env {
+		if value, isMakeFlags := strings.CutPrefix(entry, "MAKEFLAGS="); isMakeFlags {
+			makeFlags = value
+		}
+	}
+	options, assignments, hasAssignments := strings.Cut(" "+makeFlags, " -- ")
+	if makeFlags = strings.TrimSpace(options + " " + flags); hasAssignments {
+		makeFlags += " -- " + assignments
+	}
+	return keyvalue.SetEntries(env, "MAKEFLAGS="+makeFlags)
 }
 
 // parseOptions follows getopt_long, which accepts any unambiguous prefix of a long option.

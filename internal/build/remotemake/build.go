@@ -9,9 +9,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"go.starlark.net/starlark"
 
@@ -99,8 +102,10 @@ func RunMake(ctx context.Context, config poolsession.Config, argv []string, invo
 
 func (b *build) describeProcess(argv []string) (process command.Process, err error) {
 	process.Argv, process.IsConsole, process.Env = argv, true, keyvalue.SetEntries(os.Environ(), BuildVariable+"=1")
+	process.DeletesPartialOutputs = true
+	process.IgnoredSignals = slices.DeleteFunc([]syscall.Signal{syscall.SIGHUP, syscall.SIGINT}, func(number syscall.Signal) bool { return !signal.Ignored(number) })
 	if b.jobserver != nil {
-		process.Env = keyvalue.SetEntries(process.Env, "MAKEFLAGS="+b.jobserver.addFlags(os.Getenv("MAKEFLAGS")))
+		process.Env = AddFlags(process.Env, b.jobserver.getFlags())
 	}
 	b.rules.ignoreVariables(process.Env)
 	process.WorkPath, err = os.Getwd()
@@ -118,6 +123,14 @@ func (b *build) announceLocalReason() {
 func (b *build) runBuild(process command.Process, argv []string) (*Result, error) {
 	server := newCallServer(b)
 	process.ProgramObserver = server
+	if b.jobserver != nil {
+		b.Goroutines.Go(func() {
+			b.jobserver.paceWaiters(b.Background, b.Clock.SleepFor, func() int {
+				sleepingCount := int(server.sleepingCount.Load())
+				return countActiveProcesses() - min(sleepingCount, int(server.sleepingCount.Load()))
+			})
+		})
+	}
 	exit, err := b.runMakeThread(process, argv)
 	server.abandonCalls()
 	result := &Result{Exit: exit, RemoteCount: int(b.remoteCount.Load()), CachedCount: int(b.cachedCount.Load()), LocalCount: int(b.localCount.Load())}

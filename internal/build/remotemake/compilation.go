@@ -96,10 +96,14 @@ func (b *build) newCompilation(request compilerCall, outputPath string) (c *comp
 	}
 	c = &compilation{build: b, request: request, output: b.formatOutput(outputPath), variables: classifier.GetVariables()}
 	text := strings.Join(words, " ")
-	if len(text) >= remotecompile.MaxCommandSize || !poolsession.IsText(append(keyvalue.FormatEntries(c.variables), text, request.Directory)) {
+	if len(guardStandardInput(text)) >= remotecompile.MaxCommandSize || !poolsession.IsText(append(keyvalue.FormatEntries(c.variables), text, request.Directory)) {
 		return nil, "its command is too long, or not UTF-8"
 	}
 	c.command = classifier.ClassifyCommand(commandclassifier.Request{Command: text, HasPrecompiledInput: slices.ContainsFunc(request.Argv, commandclassifier.IsPrecompiledFile)})
+	// These include the words of response files and of -Wl.
+	if slices.ContainsFunc(c.command.Arguments, descriptorPattern.MatchString) {
+		return nil, "it uses one of its descriptors"
+	}
 	return c, c.command.LocalReason
 }
 
@@ -111,7 +115,7 @@ func (b *build) formatOutput(outputPath string) string {
 
 // runOnPool installs the outputs of a successful run, or else returns why the compiler must run on this machine. CloseTask must follow.
 func (c *compilation) runOnPool(ctx context.Context) (response command.ProgramOutput, localReason string, err error) {
-	argv := []string{"/bin/sh", "-c", c.command.Text}
+	argv := []string{"/bin/sh", "-c", guardStandardInput(c.command.Text)}
 	c.Task = c.build.NewTask(c.output, func() (starlark.Tuple, int) { return listVariables(c.output, c.request.Argv, c.request.Directory) })
 	run := &poolsession.NodeRun{
 		Task: c.Task, FileConfig: c.describeFiles(), ReadFileClock: c.Staging.ReadFileClock, CPUCount: 1,
@@ -156,6 +160,9 @@ func (c *compilation) runAndInstall(ctx context.Context, run *poolsession.NodeRu
 	call, verification, err := run.RunAndVerify(ctx, proceed)
 	if err != nil {
 		return response, err
+	}
+	if call.GetInteger("exit_code") == inputReadExitCode {
+		return response, poolsession.NewFallbackError("it reads its standard input")
 	}
 	if err := remotecompile.CheckResult(run, call, verification); err != nil {
 		return response, err

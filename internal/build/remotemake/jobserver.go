@@ -6,13 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
+	"slices"
 	"sync"
 	"syscall"
 )
 
-// jobserver gives GNU Make one token for each local core, and one more for each job that waits for the pool. A job returns that loan
-// before it goes on, so the jobs that use this machine never outnumber its cores. It is safe for concurrent use.
+// jobserver gives GNU Make one token for each local core, and one more for each job that waits for the pool. Each such loan
+// becomes a debt, which the next free token repays before Make gets any. It is safe for concurrent use.
+//
+// A job's progress never depends on that repayment, because all holders of tokens may be waiting for the job: see paceWaiters.
 type jobserver struct {
 	reader, writer *os.File
 	// inheritedEnds are the reader and the writer of Make. Their numbers differ from those of the user's descriptors, which Make inherits too.
@@ -22,9 +24,13 @@ type jobserver struct {
 	mutex sync.Mutex
 	// loanCount is the number of jobs between lendToken and reclaimToken.
 	loanCount int
-	// waiters has a channel for each loan that has yet to be returned, the oldest first.
-	waiters   []chan struct{}
-	isReading bool
+	// waiters has a channel for each job in reclaimToken, the oldest first.
+	waiters []chan struct{}
+	// overdraftCount is the number of tokens that are owed for jobs that have continued without one.
+	overdraftCount int
+	// repaymentCount is the number of all tokens that have repaid a loan.
+	repaymentCount int
+	isReading      bool
 }
 
 func newJobserver(coreCount int) (*jobserver, error) {
@@ -60,14 +66,9 @@ func (s *jobserver) openInheritedEnd(mode int) error {
 	return err
 }
 
-// addFlags returns makeFlags, a value of MAKEFLAGS, with the options that make Make join the jobserver.
-func (s *jobserver) addFlags(makeFlags string) string {
-	options, assignments, hasAssignments := strings.Cut(" "+makeFlags, " -- ")
-	makeFlags = strings.TrimSpace(fmt.Sprintf("%s -j%d --jobserver-auth=%d,%d", options, max(s.coreCount, 2), s.inheritedEnds[0].Fd(), s.inheritedEnds[1].Fd()))
-	if hasAssignments {
-		makeFlags += " -- " + assignments
-	}
-	return makeFlags
+// getFlags returns the options that make Make join the jobserver.
+func (s *jobserver) getFlags() string {
+	return fmt.Sprintf("-j%d --jobserver-auth=%d,%d", max(s.coreCount, 2), s.inheritedEnds[0].Fd(), s.inheritedEnds[1].Fd())
 }
 
 // lendToken lets another job start, unless there are maxLoanCount loans. If it returns true, reclaimToken must follow.
@@ -82,42 +83,68 @@ func (s *jobserver) lendToken(maxLoanCount int) bool {
 	return true
 }
 
-// passToken prefers a waiter to Make, with which that would otherwise compete for the pipe. The caller holds mutex.
+// passToken prefers a debt to Make, with which that would otherwise compete for the pipe. The caller holds mutex.
 func (s *jobserver) passToken() {
-	if len(s.waiters) > 0 {
+	switch {
+	case s.overdraftCount > 0:
+		s.overdraftCount--
+	case len(s.waiters) > 0:
 		close(s.waiters[0])
-		s.waiters = s.waiters[1:]
-	} else {
+		s.waiters, s.repaymentCount = s.waiters[1:], s.repaymentCount+1
+	default:
 		_, _ = s.writer.WriteString("+") // It fails only after Close.
 	}
 }
 
-// reclaimToken waits for a free token. After the end of ctx the token is still taken, but later.
+// reclaimToken returns once a free token has repaid the loan, releaseWaiters has released the job, or ctx has ended.
 func (s *jobserver) reclaimToken(ctx context.Context) {
-	reclaimed := make(chan struct{})
+	released := make(chan struct{})
 	s.mutex.Lock()
-	s.loanCount, s.waiters = s.loanCount-1, append(s.waiters, reclaimed)
+	s.loanCount, s.waiters = s.loanCount-1, append(s.waiters, released)
 	if !s.isReading {
 		s.isReading = true
 		go s.readTokens()
 	}
 	s.mutex.Unlock()
 	select {
-	case <-reclaimed:
+	case <-released:
 	case <-ctx.Done():
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if index := slices.Index(s.waiters, released); index >= 0 {
+			s.waiters, s.overdraftCount = slices.Delete(s.waiters, index, index+1), s.overdraftCount+1
+		}
 	}
 }
 
-// readTokens returns once no job waits, or after Close.
+// releaseWaiters lets the oldest count waiters continue without a token.
+func (s *jobserver) releaseWaiters(count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	count = min(count, len(s.waiters))
+	for _, released := range s.waiters[:count] {
+		close(released)
+	}
+	s.waiters, s.overdraftCount = s.waiters[count:], s.overdraftCount+count
+}
+
+// getProgress returns the number of waiters, and repaymentCount.
+func (s *jobserver) getProgress() (waiterCount, repaymentCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.waiters), s.repaymentCount
+}
+
+// readTokens returns once there is no debt, or after Close.
 func (s *jobserver) readTokens() {
-	for hasWaiters := true; hasWaiters; {
+	for hasDebt := true; hasDebt; {
 		if _, err := s.reader.Read(make([]byte, 1)); err != nil {
 			return
 		}
 		s.mutex.Lock()
 		s.passToken()
-		hasWaiters = len(s.waiters) > 0
-		s.isReading = hasWaiters
+		hasDebt = len(s.waiters)+s.overdraftCount > 0
+		s.isReading = hasDebt
 		s.mutex.Unlock()
 	}
 }

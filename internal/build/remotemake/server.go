@@ -32,7 +32,9 @@ type callServer struct {
 	callLock sync.RWMutex
 	// hasExecution is set once Make itself has been observed.
 	hasExecution atomic.Bool
-	notices      sync.WaitGroup
+	// sleepingCount is the number of processes that wait for the pool or for a token.
+	sleepingCount atomic.Int64
+	notices       sync.WaitGroup
 }
 
 func newCallServer(b *build) *callServer {
@@ -116,6 +118,7 @@ func (s *callServer) serveCall(ctx context.Context, call compilerCall, wake func
 			wake(nil)
 			c.CloseTask(b.ctx)
 		}()
+		s.sleepingCount.Add(1)
 		hasLentToken := b.jobserver != nil && b.jobserver.lendToken(b.Capacity.GetJobCount())
 		response, reason, err := c.runOnPool(ctx)
 		if localReason = reason; err != nil {
@@ -124,7 +127,7 @@ func (s *callServer) serveCall(ctx context.Context, call compilerCall, wake func
 		if hasLentToken {
 			b.jobserver.reclaimToken(ctx)
 		}
-		if localReason == "" {
+		if s.sleepingCount.Add(-1); localReason == "" {
 			wake(&response)
 		}
 	}

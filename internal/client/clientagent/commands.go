@@ -96,7 +96,7 @@ func (a *Agent) RunCommandUntil(ctx context.Context, call *Call, process command
 	if err := a.RunEffect(ctx, func() { a.addCommand(call, local) }); err != nil {
 		return result, err
 	}
-	defer context.AfterFunc(ctx, local.process.KillProcesses)()
+	defer context.AfterFunc(ctx, local.process.AbortProcesses)()
 	stopCatchingInterrupts := func() {}
 	if process.IsConsole {
 		stopCatchingInterrupts = processgroup.CatchInterrupts()
@@ -158,10 +158,13 @@ func (a *Agent) SetEndCause(cause command.EndCause) { a.endCause.Store(&cause) }
 
 func (a *Agent) interruptCommands() {
 	cause := a.endCause.Load()
-	if cause == nil {
-		return
-	}
 	processes := a.calls.listCommands()
+	if cause == nil {
+		processes = slices.DeleteFunc(processes, func(process *command.Command) bool { return !process.DeletesPartialOutputs() })
+		if cause = (&command.EndCause{}); len(processes) == 0 {
+			return
+		}
+	}
 	a.gate.removeBreakpoints()
 	a.config.Commands.ThawCommands()
 	var terminations sync.WaitGroup

@@ -153,8 +153,15 @@ func (s *stateFiles) listQueriedPaths() (paths []string) {
 }
 
 func (s *stateFiles) saveFiles() error {
-	_ = s.shared.saveContent() // An account need not have a writable home.
-	return s.project.saveContent()
+	// An account need not have a writable home.
+	if s.shared.path != "" && os.MkdirAll(filepath.Dir(s.shared.path), 0o755) == nil {
+		_ = s.shared.saveContent()
+	}
+	// The build may have removed its directory, as distclean does.
+	if err := s.project.saveContent(); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 func (f *stateFile) saveContent() error {
@@ -173,9 +180,6 @@ func (f *stateFile) saveContent() error {
 		state.Files = slices.DeleteFunc(state.Files, func(file *pb.HashedFile) bool { return !f.usedPaths[file.Path] })
 	}
 	slices.SortFunc(state.Files, func(a, b *pb.HashedFile) int { return strings.Compare(a.Path, b.Path) })
-	if err := os.MkdirAll(filepath.Dir(f.path), 0o755); err != nil {
-		return err
-	}
 	f.isModified = false
 	return durablefile.ReplaceFile(f.path, userfilecache.EncodeMessage(state), 0o600)
 }

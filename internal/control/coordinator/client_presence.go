@@ -10,6 +10,7 @@ import (
 	"allstop/internal/base/wakeup"
 	"allstop/internal/control/eventloop"
 	"allstop/internal/control/presence"
+	"allstop/internal/language/interpreter"
 	"allstop/internal/net/transport"
 )
 
@@ -26,7 +27,10 @@ const (
 func newClientPresence(config Config) *presence.Tracker {
 	timeouts := presence.Timeouts{Exit: presence.ReconnectionTimeout, Silence: cmp.Or(config.MaxClientSilence, presence.DefaultSilenceTimeout)}
 	if len(config.Record.Options.GetClientKeyDigest()) > 0 {
-		timeouts.Exit = agentExitTimeout
+		// Make cannot finish without its pool, so it needs as long to reconnect as any other client.
+		if config.Record.Program.GetTargetMap().GetEntryFunction() != interpreter.RecipeFunction {
+			timeouts.Exit = agentExitTimeout
+		}
 	} else if !config.Record.Options.GetEndsWithClient() {
 		return nil
 	}

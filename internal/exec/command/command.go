@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"allstop/internal/base/pb"
@@ -55,6 +56,11 @@ type Process struct {
 	IsConsole bool
 	// ConsoleStdout, unless nil, replaces that stdout.
 	ConsoleStdout *os.File
+	// DeletesPartialOutputs is set for a console command that deletes its unfinished files after SIGTERM, as Make does. EndProcesses
+	// then signals all its processes, and so does its supervisor if the calling process dies.
+	DeletesPartialOutputs bool
+	// IgnoredSignals are ignored by a console command from its start.
+	IgnoredSignals []syscall.Signal
 	// RecordsCrashes makes the calling process the tracer of an in-place command, as it is of all others, in order to see its crashes. IsConsole without ProgramObserver overrides it.
 	RecordsCrashes bool
 	// ProgramObserver, unless nil, does that too, also with IsConsole. It excludes Observer.

@@ -39,6 +39,7 @@ func (t *supervisedTree) prepareInPlace(process Process) error {
 		// Ctrl-Z also stops the calling process, which then could not pass that signal on as a tracer. A command with a ProgramObserver has one anyway.
 		process.RecordsCrashes = process.RecordsCrashes && process.ProgramObserver != nil
 		request.ProcessGroupID, process.streams = unix.Getpgrp(), []*os.File{cmp.Or(process.ConsoleStdout, os.Stdout), os.Stderr, os.Stdin}
+		request.DeletesPartialOutputs, request.IgnoredSignals = process.DeletesPartialOutputs, process.IgnoredSignals
 	}
 	process.MergesOutput = true
 	if t.pendingStreams, err = t.openStreams(process, request, unlimitedOutputSize); err != nil {

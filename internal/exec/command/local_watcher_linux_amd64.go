@@ -38,6 +38,8 @@ type localWatcher struct {
 	checkReports func(tid int) func()
 	launcherTID  int
 	testGroup    *testGroup
+	// outlivesAgent is Process.DeletesPartialOutputs. The supervisor ends such a command after the agent's death.
+	outlivesAgent bool
 	// shortages is nil unless the command has a Process.HandleRefusal. All of its threads then stop at system calls.
 	shortages *shortageWatch
 	// isFollowed has the tids that stop at system calls, and callCounts the number of their calls.
@@ -57,7 +59,7 @@ func (t *supervisedTree) startLocalWatcher(launcherTID int, process Process) {
 	w := &localWatcher{
 		tracer: t.tracer, crashes: t.crashes, server: intercept.NewServer(intercept.Config{}), launcherTID: launcherTID, checkReports: t.newReportCheck(),
 		callCounts: map[int]int{}, isCreatingTracer: map[int]bool{}, reexecutions: map[int]*reexecution{}, testGroup: &t.testGroup,
-		programs: newProgramReporter(process.ProgramObserver, t.tracer),
+		programs: newProgramReporter(process.ProgramObserver, t.tracer), outlivesAgent: process.DeletesPartialOutputs,
 	}
 	watch := &tracing.Watch{
 		LauncherTID: launcherTID, Options: watchOptions, FollowsSystemCalls: w.followsSystemCalls, HandleEvent: w.handleEvent, HandleStop: w.handleStop,
@@ -116,7 +118,9 @@ func (w *localWatcher) handleEvent(stop tracing.Stop) (isHeld bool) {
 		return w.crashes.HandleExit(stop)
 	case event == unix.PTRACE_EVENT_STOP && !stop.IsGroupStop():
 		// Threads cannot inherit PTRACE_O_EXITKILL from the launcher thread, because the supervisor must outlive the agent.
-		_ = unix.PtraceSetOptions(tid, watchOptions|unix.PTRACE_O_EXITKILL)
+		if !w.outlivesAgent {
+			_ = unix.PtraceSetOptions(tid, watchOptions|unix.PTRACE_O_EXITKILL)
+		}
 		w.server.UndoInterruption(tid, func() bool { return true })
 		// This is also the first stop of a new thread, which can precede the event in its parent.
 		if w.programs.handleFork(tid); len(w.callCounts) > 0 && !w.followsSystemCalls(tid) {

@@ -29,8 +29,8 @@ type ProgramHandling struct {
 	// Task, unless nil, runs before the process continues, and may block.
 	Task func()
 	// Substitute, unless nil, may do the program's work instead. It runs on its own goroutine after Task, while the process sleeps before its
-	// first system call. ctx ends with the process. It is not called if the process has another user, group, view of the files or limit than
-	// the agent, lacks a standard descriptor, or descends from one whose program has not been substituted although it had a Substitute.
+	// first system call. ctx ends with the process. It is not called if the process has other credentials, namespaces, filters or a lower limit than
+	// the first one, lacks a standard descriptor, or descends from one whose program has not been substituted although it had a Substitute.
 	Substitute func(ctx context.Context, process SleepingProcess)
 }
 

@@ -26,7 +26,7 @@ type programReporter struct {
 }
 
 func newProgramReporter(observer ProgramObserver, tracer *tracing.Tracer) *programReporter {
-	return &programReporter{observer: observer, tracings: map[int]CallTracing{}, substitutions: substitutionSet{tracer, map[int]*substitution{}, map[int]bool{}}}
+	return &programReporter{observer: observer, tracings: map[int]CallTracing{}, substitutions: substitutionSet{tracer: tracer, pending: map[int]*substitution{}, isDeclined: map[int]bool{}}}
 }
 
 func (r *programReporter) followsSystemCalls(tid int) bool {
@@ -74,6 +74,9 @@ func (r *programReporter) handleCall(tid int, call tracing.SystemCall, isKnown b
 func (r *programReporter) reportExecution(tid int) (task func()) {
 	if r.observer == nil {
 		return nil
+	}
+	if r.substitutions.firstContext == nil {
+		r.substitutions.firstContext = readProcessContext(tid)
 	}
 	procPath := "/proc/" + strconv.Itoa(tid)
 	directory, directoryErr := os.Readlink(procPath + "/cwd")

@@ -1,11 +1,7 @@
 package command
 
 import (
-	"bytes"
 	"context"
-	"fmt"
-	"os"
-	"regexp"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -20,6 +16,8 @@ type substitutionSet struct {
 	pending map[int]*substitution
 	// isDeclined is the set of the live processes that have had a Substitute, and run their programs.
 	isDeclined map[int]bool
+	// firstContext is that of the command's first program, which has inherited it from the agent. It is nil before that execution.
+	firstContext *processContext
 }
 
 // substitution replaces the first system call of a program: by pause until Wake, and then by write and exit_group. A sleeping process,
@@ -82,11 +80,11 @@ func (s *substitutionSet) handleCall(tid int, call tracing.SystemCall, isKnown b
 }
 
 func (s *substitutionSet) startSubstitute(pending *substitution) (hasStarted bool) {
-	status := kernel.ReadThreadStatus(pending.tid)
-	if !hasAgentsView(pending.tid, status) || hasOwnRestrictions(pending.tid) {
+	own := readProcessContext(pending.tid)
+	if !own.isEquivalent(s.firstContext) || lacksStandardDescriptor(pending.tid) {
 		return false
 	}
-	process := SleepingProcess{ProgramPath: readExecutedPath(pending.tid), HasOtherUmask: !bytes.Contains(status, readUmaskLine())}
+	process := SleepingProcess{ProgramPath: readExecutedPath(pending.tid), HasOtherUmask: own.umask != s.firstContext.umask}
 	var wakeOnce sync.Once
 	process.Wake = func(output *ProgramOutput) {
 		wakeOnce.Do(func() { s.tracer.SubmitOperation(func() { s.wakeProcess(pending, output) }) })
@@ -95,40 +93,6 @@ func (s *substitutionSet) startSubstitute(pending *substitution) (hasStarted boo
 	pending.cancel = cancel
 	go pending.substitute(ctx, process)
 	return true
-}
-
-// readUmaskLine returns that line of the agent's status file.
-var readUmaskLine = sync.OnceValue(func() []byte {
-	return regexp.MustCompile(`\nUmask:.*\n`).Find(kernel.ReadThreadStatus(os.Getpid()))
-})
-
-// hasOwnRestrictions reports whether tid lacks a standard descriptor, or has other limits on its time and sizes than the agent.
-func hasOwnRestrictions(tid int) bool {
-	for _, resource := range []int{unix.RLIMIT_CPU, unix.RLIMIT_FSIZE, unix.RLIMIT_DATA, unix.RLIMIT_AS} {
-		var own, other unix.Rlimit
-		if unix.Getrlimit(resource, &own) != nil || unix.Prlimit(tid, resource, nil, &other) != nil || own.Cur != other.Cur {
-			return true
-		}
-	}
-	for descriptor := range 3 {
-		if _, err := os.Lstat(fmt.Sprintf("/proc/%d/fd/%d", tid, descriptor)); err != nil {
-			return true
-		}
-	}
-	return false
-}
-
-// hasAgentsView reports whether paths have the same meaning and permissions for tid, which has status, as for the agent.
-func hasAgentsView(tid int, status []byte) bool {
-	for _, name := range []string{"root", "ns/mnt"} {
-		// os.SameFile is false after an error.
-		own, _ := os.Stat("/proc/self/" + name)
-		if other, _ := os.Stat(fmt.Sprintf("/proc/%d/%s", tid, name)); !os.SameFile(own, other) {
-			return false
-		}
-	}
-	user, group := os.Geteuid(), os.Getegid()
-	return bytes.Contains(status, fmt.Appendf(nil, "\nUid:\t%[1]d\t%[1]d\t%[1]d\t%[1]d\nGid:\t%[2]d\t%[2]d\t%[2]d\t%[2]d\n", user, group))
 }
 
 func (s *substitutionSet) wakeProcess(pending *substitution, output *ProgramOutput) {

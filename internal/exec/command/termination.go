@@ -22,7 +22,7 @@ const (
 	// mesonKillTimeout is how long meson test waits for the first process after SIGKILL.
 	mesonKillTimeout = 2 * time.Second
 	// defaultGracePeriod is how long any other command can keep its output open after a signal.
-	defaultGracePeriod = 5 * time.Second
+	defaultGracePeriod = supervisor.GracePeriod
 	// minGraceWait bounds the rate of wakeups while a command is frozen shortly before the end of its grace period.
 	minGraceWait = 10 * time.Millisecond
 )
@@ -58,15 +58,17 @@ type termination struct {
 	scope       killScope
 }
 
-// selectTermination returns what the tool of convention does after cause.
-func selectTermination(convention pb.ProcessConvention, cause EndCause) termination {
+// selectTermination returns what the tool of process.Convention does after cause.
+func selectTermination(process Process, cause EndCause) termination {
 	switch {
-	case convention == ConventionMeson:
+	case process.Convention == ConventionMeson:
 		return termination{supervisor.SignalRequest{Signal: syscall.SIGTERM, AwaitsDescendants: true}, mesonGracePeriod, killFirstGroup}
 	case cause.IsTimeout:
 		return termination{scope: killAll}
 	case cause.Signal != 0:
 		return termination{supervisor.SignalRequest{Signal: cause.Signal, IsForFirstProcess: cause.ReachesConsole}, defaultGracePeriod, killNothing}
+	case process.DeletesPartialOutputs:
+		return termination{supervisor.SignalRequest{Signal: syscall.SIGTERM, ReachesAllProcesses: true, AwaitsDescendants: true}, defaultGracePeriod, killAll}
 	}
 	return termination{supervisor.SignalRequest{Signal: syscall.SIGTERM}, defaultGracePeriod, killAll}
 }
@@ -74,7 +76,7 @@ func selectTermination(convention pb.ProcessConvention, cause EndCause) terminat
 // EndProcesses ends a command that is not held, with the signals, process groups and delays of Process.Convention. It returns once
 // Done has closed, and reports whether the command has ended within its grace period, so that no cleanup was cut off.
 func (c *Command) EndProcesses(cause EndCause) (hasCleanedUp bool) {
-	plan := selectTermination(c.getProcess().Convention, cause)
+	plan := selectTermination(c.getProcess(), cause)
 	if plan.request.Signal != 0 {
 		if c.sendSignalRequest(plan.request); c.waitForEnd(plan.gracePeriod) {
 			return !c.GetExit().IsKilledOnRequest
@@ -94,6 +96,17 @@ func (c *Command) EndProcesses(cause EndCause) (hasCleanedUp bool) {
 	return false
 }
 
+// DeletesPartialOutputs returns that field of the command's Process, or false before its start.
+func (c *Command) DeletesPartialOutputs() bool { return c.getProcess().DeletesPartialOutputs }
+
+// AbortProcesses ends a command whose result is not needed. It is KillProcesses, unless Process.DeletesPartialOutputs needs EndProcesses.
+func (c *Command) AbortProcesses() {
+	if c.DeletesPartialOutputs() {
+		c.EndProcesses(EndCause{})
+	}
+	c.KillProcesses()
+}
+
 // EndHeldProcesses is EndProcesses for a command that has timed out, and whose GetHeldChannel has closed. It first saves the processes for debuggers.
 func (c *Command) EndHeldProcesses(ctx context.Context) (hasCleanedUp bool) {
 	if err := c.SaveProcesses(ctx); err != nil {
@@ -109,7 +122,7 @@ func (c *Command) EndHeldProcesses(ctx context.Context) (hasCleanedUp bool) {
 
 // HandlesTimeout reports whether the command gets a signal that it can handle when it times out.
 func (c *Command) HandlesTimeout() bool {
-	return selectTermination(c.getProcess().Convention, EndCause{IsTimeout: true}).request.Signal != 0
+	return selectTermination(c.getProcess(), EndCause{IsTimeout: true}).request.Signal != 0
 }
 
 func (c *Command) getProcess() Process {

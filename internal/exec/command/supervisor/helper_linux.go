@@ -133,6 +133,9 @@ func (h *helper) serveRequests() {
 	for {
 		var request Request
 		if h.socket.ReceiveMessage(&request) != nil {
+			if current != nil {
+				current.terminateWithoutAgent()
+			}
 			return
 		}
 		switch {

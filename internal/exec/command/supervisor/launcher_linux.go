@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -89,6 +90,10 @@ func (j *job) startProcess() (pid int, err error) {
 			return 0, fmt.Errorf("join process group %d: %w", request.ProcessGroupID, err)
 		}
 		defer func() { _, _ = unix.Setsid() }() // It fails only for the leader of a group.
+	}
+	for _, ignored := range request.IgnoredSignals {
+		// The supervisor of a console command runs no other command.
+		signal.Ignore(ignored)
 	}
 	err = kernel.RetryWhile(unix.ETXTBSY, busyExecutableTimeout, func() (err error) {
 		if j.IsIsolated {

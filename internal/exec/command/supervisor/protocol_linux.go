@@ -66,6 +66,9 @@ type PrepareRequest struct {
 	// Convention and Test are as in command.Process.
 	Convention pb.ProcessConvention
 	Test       *intercept.TestSandbox
+	// DeletesPartialOutputs and IgnoredSignals are as in command.Process.
+	DeletesPartialOutputs bool
+	IgnoredSignals        []unix.Signal
 	// HostName is as in command.Process.
 	HostName string
 	// IsObserved requests the interception of all calls that name a path.

@@ -18,11 +18,14 @@ const childPollInterval = 10 * time.Millisecond
 
 func (j *job) handleSignalRequest(request SignalRequest) {
 	j.awaitsDescendants.Store(request.AwaitsDescendants)
-	if request.IsForFirstProcess {
+	switch {
+	case request.ReachesAllProcesses:
+		go j.signalAllProcesses(request.Signal)
+	case request.IsForFirstProcess:
 		if pid := int(j.firstPID.Load()); pid != 0 && !j.isFirstReaped.Load() {
 			_ = unix.Kill(pid, request.Signal) // It may have exited.
 		}
-	} else if request.Signal != 0 && (!request.EndsWithFirstProcess || !j.isFirstReaped.Load()) {
+	case request.Signal != 0 && (!request.EndsWithFirstProcess || !j.isFirstReaped.Load()):
 		if request.ReachesSharedGroup {
 			j.signalSharedGroup(request.Signal)
 		}

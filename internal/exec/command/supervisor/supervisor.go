@@ -7,10 +7,14 @@ package supervisor
 import (
 	"strings"
 	"syscall"
+	"time"
 )
 
 // KilledExitCode is the exit code after SIGKILL.
 const KilledExitCode = 137
+
+// GracePeriod is the default time between SIGTERM and SIGKILL.
+const GracePeriod = 5 * time.Second
 
 // Exit describes the end of a command.
 type Exit struct {
@@ -45,6 +49,8 @@ type SignalRequest struct {
 	IsForFirstProcess bool
 	// ReachesSharedGroup also sends Signal to each process of the command that is in the group PrepareRequest.ProcessGroupID.
 	ReachesSharedGroup bool
+	// ReachesAllProcesses sends Signal once to each process of the command instead, parents first.
+	ReachesAllProcesses bool
 	// AwaitsDescendants makes the command last until all of its processes have exited.
 	AwaitsDescendants bool
 	// EndsWithFirstProcess makes the command end once its first process has exited, even if another one has its output open.

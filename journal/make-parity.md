@@ -1,0 +1,25 @@
+# Make: tokens, input and endings
+
+## Tokens
+
+A call lent its token while it waited for the pool, and then waited for a token without a limit. That hung whenever all holders waited for that call: for its lock, or as a Make in `$(shell)`.
+
+| Option | Result |
+|---|---|
+| Never wait, and repay later | Free of hangs, but a pool of 500 slots would release 500 recipes such as `cc -o t t.c && ./t` onto the client at once, against the manual. Not built. |
+| Lend only if the call ends its recipe | Automake and libtool always continue after the compiler, so they would lose the pool's width. Not built. |
+| A semaphore of the returned jobs | Hangs again if a returned job needs the lock of one that waits to return. Not built. |
+| Detect `flock` and `$(shell)` | Misses a lock that is polled with `mkdir`, as in Automake's `compile`. Not built. |
+| Wait as a throttle only | Chosen. After 20 ms without a repayment, waiters take the cores that blocked processes leave idle, and after 1 s one continues in any case. Their debt is repaid before Make gets a token. |
+
+The count of blocked processes comes from `/proc`, and is an estimate. It decides only when a job continues, never whether.
+
+## Standard input
+
+A list of the arguments that read it was wrong twice. A write-only descriptor would rely on each program to report `EBADF`, which a script's `read` does not.
+The script on the node instead gives the call one line, and reads that line itself afterwards. This needs no change of nodes, and the failed run is not cached.
+
+## Endings
+
+`SIGTERM` for Make alone reaches only its direct children, so a recursive Make below a shell would keep its partial target. `SIGINT` may be ignored. A signal for the process group would reach the user's other processes.
+The supervisor therefore signals each descendant before it lists that one's children. Make then has its signal before a recipe exits, and the commands of a `trap` are spared.
