@@ -22,8 +22,8 @@ type debugInfo struct {
 	file  *mappedFile
 	data  *dwarf.Data
 	units []compileUnit
-	// definitions has the results of unitIndex.FindDefinition, by the qualified name of the class.
-	definitions map[string]classDefinition
+	// declarations resolves the names in conditions.
+	declarations *declarationIndex
 }
 
 // unitTree is the entries of one unit, which are in another file if it is split.
@@ -32,6 +32,8 @@ type unitTree struct {
 	offset dwarf.Offset
 	// rangeBase is the base address of the range lists of a split unit of DWARF 4, which only its skeleton has.
 	rangeBase uint64
+	// splitFile is nil unless the unit is split.
+	splitFile *mappedFile
 }
 
 // listRanges returns the addresses of the code of entry.
@@ -57,7 +59,7 @@ func newDebugInfo(file *mappedFile, files *debugFiles) *debugInfo {
 	if data == nil {
 		return nil
 	}
-	info := &debugInfo{file: file, data: data, definitions: map[string]classDefinition{}}
+	info := &debugInfo{file: file, data: data, declarations: newDeclarationIndex(file, data, files)}
 	for reader := data.Reader(); ; reader.SkipChildren() {
 		entry, _ := reader.Next()
 		if entry == nil {

@@ -92,6 +92,25 @@ func (l *locationList) iterateOldEntries(yield func(locationEntry) bool) {
 	}
 }
 
+// iterateOldSplitEntries decodes a list of the GNU extension with which DWARF 4 splits a unit.
+func (l *locationList) iterateOldSplitEntries(yield func(locationEntry) bool) {
+	for {
+		var entry locationEntry
+		switch l.takeBytes(1)[0] {
+		case entryStartEndIndexes:
+			entry.start, entry.end = l.takeIndexedAddress(), l.takeIndexedAddress()
+		case entryStartIndexLength:
+			entry.start = l.takeIndexedAddress()
+			entry.end = entry.start + uint64(byteOrder.Uint32(l.takeBytes(4)))
+		default:
+			return
+		}
+		if entry.program = l.takeBytes(uint64(byteOrder.Uint16(l.takeBytes(2)))); !yield(entry) {
+			return
+		}
+	}
+}
+
 // findLocation returns the program for address, or nil. GCC gives the entry of a function an empty range for the value
 // that a parameter has before the first statements, which may have no code. As in GDB, that one counts there.
 func findLocation(entries iter.Seq[locationEntry], address uint64, isFunctionEntry bool) []byte {

@@ -113,14 +113,14 @@ func (s *siteSearch) addSite(address uint64, unit *unitIndex, scope *scope, row 
 	if s.query.Condition != "" {
 		err := fmt.Errorf("%s has no debug information for the variables here", s.moduleName)
 		if scope != nil {
-			site.Condition, err = condition.CompileText(s.query.Condition, &variableScope{s.module, unit, scope, address})
+			site.Condition, err = condition.CompileText(s.query.Condition, &variableScope{s.module, unit, scope, address, row})
 		}
 		if err != nil {
 			site.Condition, site.ConditionError = nil, cleanText(err.Error())
 		}
 	}
 	if s.query.LogMessage != "" && scope != nil {
-		site.Message = condition.CompileMessage(s.query.LogMessage, &variableScope{s.module, unit, scope, address})
+		site.Message = condition.CompileMessage(s.query.LogMessage, &variableScope{s.module, unit, scope, address, row})
 	} else if s.query.LogMessage != "" {
 		site.Message = condition.CompileMessage(s.query.LogMessage, nil)
 	}

@@ -3,124 +3,341 @@ package backtrace
 import (
 	"cmp"
 	"debug/dwarf"
+	"debug/elf"
 	"fmt"
 	"slices"
 	"strings"
-
-	"allstop/internal/exec/condition"
 )
 
-// This file resolves the names in a condition by the scope rules of C++.
+// This file resolves the names in a condition by the scope rules of C++. Debug information does not always say whether a
+// declaration is visible. Such a one counts only if no other is found, and a name that could mean two is an error.
 
-// maxBlockDepth bounds the recursion over blocks, which damaged debug information can make cyclic.
+// maxBlockDepth bounds the recursion over blocks and classes, which damaged debug information can make cyclic.
 const maxBlockDepth = 64
 
-// findInBlock returns the variable or enumerator that block, a function or a lexical block, declares. Its enumeration is nil for a variable.
-// An inlined call or a constructor shares its static variables with the other instances of its function, so only its abstract origin has them.
-func (u *unitIndex) findInBlock(block *dwarf.Entry, name string, depth int) global {
-	tree, children := u.getTree(), condition.ListChildren(u, block)
-	if offset, hasOrigin := block.Val(dwarf.AttrAbstractOrigin).(dwarf.Offset); hasOrigin {
-		reader, isInstantiated := u.NewReader(), map[any]bool{}
-		for _, child := range children {
-			isInstantiated[child.Val(dwarf.AttrAbstractOrigin)] = true
-		}
-		reader.Seek(offset)
-		origin, _ := reader.Next() // A damaged entry has no children.
-		inherited := condition.ListChildren(u, cmp.Or(origin, &dwarf.Entry{}))
-		children = append(children, slices.DeleteFunc(inherited, func(child *dwarf.Entry) bool { return isInstantiated[child.Offset] })...)
-	}
-	hasName := func(entry *dwarf.Entry) bool {
-		return tree.findOwner(entry, dwarf.AttrName).Val(dwarf.AttrName) == name
-	}
-	for _, child := range children {
-		if (child.Tag == dwarf.TagVariable || child.Tag == dwarf.TagFormalParameter) && child.Val(dwarf.AttrDeclaration) == nil && hasName(child) {
-			return global{entry: child}
-		} else if child.Tag == dwarf.TagEnumerationType && child.Val(dwarf.AttrEnumClass) == nil {
-			enumerators := condition.ListChildren(u, child)
-			if index := slices.IndexFunc(enumerators, hasName); index >= 0 {
-				return global{enumerators[index], child}
-			}
-		}
-	}
-	// As in GDB, the names of a block without addresses belong to the enclosing one.
-	for _, child := range children {
-		if child.Tag == dwarf.TagLexDwarfBlock && child.Val(dwarf.AttrLowpc) == nil && child.Val(dwarf.AttrRanges) == nil && depth < maxBlockDepth {
-			if found := u.findInBlock(child, name, depth+1); found.entry != nil {
-				return found
-			}
-		}
-	}
-	return global{}
+// sourcePosition is where a name is looked up.
+type sourcePosition struct {
+	// blocks has the blocks around the position from the inside out, and last their function.
+	blocks []declaration
+	// path is empty if the position has no line.
+	path string
+	line int
+	// previousLine is the last one before line at which the function has a statement, or 0.
+	previousLine int
 }
 
-// findGlobal searches the classes and namespaces around function from the inside out. If they lack name, it accepts
-// the only other one that has it, for which the source may have a using directive.
-func (u *unitIndex) findGlobal(function *dwarf.Entry, name string) (found global, _ error) {
-	entries := u.getEntries()
-	functionQualifier := "::" + entries.qualifiers[u.getTree().findOwner(function, dwarf.AttrName).Offset]
-	bestRank, foundName, otherName := 0, "", ""
-	for _, candidate := range entries.globals {
-		qualifiedName := u.getQualifiedName(candidate.entry)
-		spellings := []string{"::" + qualifiedName}
-		if enumerationName, _ := candidate.enumeration.Val(dwarf.AttrName).(string); candidate.entry.Tag == dwarf.TagEnumerator {
-			spellings = append(spellings, strings.Replace(spellings[0], "::"+enumerationName+"::", "::", 1))
+func (p sourcePosition) getFunction() declaration { return p.blocks[len(p.blocks)-1] }
+
+// getTable returns the table of the unit in which the source has defined the function.
+func (p sourcePosition) getTable() *declarationTable {
+	definition := p.getFunction()
+	for range maxReferenceDepth {
+		definition = cmp.Or(definition.followReference(dwarf.AttrAbstractOrigin), definition)
+	}
+	return definition.getTable()
+}
+
+// isDeclaredLater reports whether the local declaration d follows p.
+func (p sourcePosition) isDeclaredLater(d declaration) bool {
+	// The line of a variable that a lambda of GCC captures is that of its first use.
+	isCapture := d.getAttribute(dwarf.AttrArtificial) != nil
+	return d.hasTag(dwarf.TagVariable, dwarf.TagEnumerator) && !isCapture && p.getLine(d) > p.line
+}
+
+// getLine returns the line of d, or 0 unless that is in the file of p.
+func (p sourcePosition) getLine(d declaration) int {
+	if d.Tag == dwarf.TagEnumerator {
+		d = d.getParent()
+	}
+	line, _ := d.getAttribute(dwarf.AttrDeclLine).(int64)
+	if p.path == "" || d.getSourcePath(dwarf.AttrDeclFile) != p.path {
+		return 0
+	}
+	return int(line)
+}
+
+// mayBeHoisted reports whether the source may have declared the child d of block in an inner block. Compilers move enumerations
+// out of their blocks. Clang does that with static variables too, and so does GCC in link-time optimization.
+func mayBeHoisted(d, block declaration) bool {
+	if d.Tag != dwarf.TagVariable || !hasStaticAddress(d.findOwner(dwarf.AttrLocation).Entry) {
+		return d.Tag == dwarf.TagEnumerator
+	}
+	parent := d.getCanonical().getParent()
+	producer, _ := d.file.findRoot(d.Offset).Val(dwarf.AttrProducer).(string)
+	return block.Tag != dwarf.TagLexDwarfBlock && (parent.hasTag(dwarf.TagLexDwarfBlock) || parent.isBlock() && strings.Contains(producer, "clang"))
+}
+
+// resolvedName is the meaning of a name.
+type resolvedName struct {
+	declaration
+	// isInFrame is set for a declaration in the function of the position, whose frame can therefore have its value.
+	isInFrame bool
+}
+
+// resolveName returns the variable, data member or constant that name, which may be qualified, means at p.
+func (p sourcePosition) resolveName(name string) (resolvedName, error) {
+	identifiers := strings.Split(name, "::")
+	newQuery := func(index int) nameQuery {
+		if index == len(identifiers)-1 {
+			return nameQuery{identifiers[index], isNamedValue}
 		}
-		rank := 0
-		for index, spelling := range spellings {
-			if !strings.HasSuffix(spelling, "::"+name) {
-				continue
-			}
-			qualifier, isHiddenByEnumeration := strings.TrimSuffix(spelling, name), index > 0 && candidate.enumeration.Val(dwarf.AttrEnumClass) != nil
-			if rank = max(rank, 1); strings.HasPrefix(functionQualifier, qualifier) && !isHiddenByEnumeration {
-				rank = max(rank, len(qualifier))
-			}
+		return nameQuery{identifiers[index], isNamedScope}
+	}
+	search := &nameSearch{sourcePosition: p, nameQuery: newQuery(0), fullName: name}
+	found, err := resolvedName{}, error(nil)
+	if identifiers[0] != "" {
+		found, err = search.searchEnclosingScopes()
+	}
+	for index := 1; index < len(identifiers) && err == nil && (found.exists() || index == 1 && identifiers[0] == ""); index++ {
+		if isNamedValue(found.declaration) {
+			return found, nil // A symbol has the whole name.
 		}
+		inner := &nameSearch{sourcePosition: p, nameQuery: newQuery(index), fullName: strings.Join(identifiers[index:], "::")}
+		found, err = inner.searchScope(found.declaration)
+	}
+	if err == nil && !found.exists() {
+		found, err = search.searchOtherScopes()
+	}
+	if err == nil && !found.exists() {
+		err = fmt.Errorf("no variable %s is visible here", name)
+	}
+	return found, err
+}
+
+// nameSearch is the search for the first identifier of fullName, from the inside out. It ends with the first certain match.
+type nameSearch struct {
+	sourcePosition
+	nameQuery
+	fullName string
+
+	// matches has the uncertain matches so far, and then the certain ones.
+	matches []resolvedName
+	isEnded bool
+	// laterLocal is the innermost match that the function declares after the position.
+	laterLocal resolvedName
+	// unknownScope describes a scope on the way whose names the debug information lacks.
+	unknownScope string
+	// directives has the using directives on the way.
+	directives []declaration
+	err        error
+}
+
+func (s *nameSearch) addMatches(matches []match, isInFrame, isCertain bool) {
+	for _, found := range matches {
+		if !slices.ContainsFunc(s.matches, func(other resolvedName) bool { return other.isSameEntity(found.declaration) }) {
+			s.matches = append(s.matches, resolvedName{found.declaration, isInFrame})
+		}
+		s.isEnded = s.isEnded || isCertain
+	}
+}
+
+func (s *nameSearch) getResult() (resolvedName, error) {
+	switch {
+	case s.err != nil:
+		return resolvedName{}, s.err
+	case len(s.matches) == 0:
+		return s.laterLocal, nil
+	case len(s.matches) > 1:
+		return resolvedName{}, fmt.Errorf("%s may mean %s or %s", s.name, describeDeclaration(s.matches[0].declaration), describeDeclaration(s.matches[1].declaration))
+	case s.unknownScope != "" && s.name == s.fullName:
+		return resolvedName{}, fmt.Errorf("%s may mean %s, or belong to %s, whose names the debug information lacks", s.name, describeDeclaration(s.matches[0].declaration), s.unknownScope)
+	}
+	return s.matches[0], nil
+}
+
+// describeDeclaration returns the name by which a condition can select d, if there is one.
+func describeDeclaration(d declaration) string {
+	if d.Tag == dwarf.TagEnumerator && d.getParent().getParent().isBlock() {
+		return fmt.Sprint("the enumerator of line ", d.getParent().getAttribute(dwarf.AttrDeclLine))
+	} else if d.Tag == dwarf.TagTemplateValueParameter {
+		return "the parameter of the template"
+	} else if parent := d.getCanonical().getParent(); parent.isBlock() || !parent.exists() {
+		return fmt.Sprint("the variable of line ", d.getAttribute(dwarf.AttrDeclLine))
+	}
+	return "::" + strings.ReplaceAll(d.getQualifiedName(), anonymousNamespaceName+"::", "")
+}
+
+func (s *nameSearch) searchEnclosingScopes() (resolvedName, error) {
+	if s.searchFunction(); s.isEnded {
+		return s.getResult()
+	}
+	if function := s.getFunction(); function.Val(dwarf.AttrAbstractOrigin) != nil {
+		s.addMatches(s.selectDeclarations(s.getTable().orphans[s.name]), false, false)
+	}
+	scope := s.getFunction().getCanonical().getParent()
+	for depth := 0; scope.exists() && !s.isEnded && depth < maxBlockDepth; scope, depth = scope.getCanonical().getParent(), depth+1 {
 		switch {
-		case rank == 0, rank < bestRank:
-		case rank > bestRank:
-			bestRank, found, foundName, otherName = rank, candidate, qualifiedName, ""
-		case qualifiedName == foundName:
-			// A definition follows its declaration.
-			found = candidate
+		case scope.isClass():
+			s.searchEnclosingClass(scope)
+		case scope.isBlock():
+			s.searchEnclosingBlock(scope)
 		default:
-			otherName = qualifiedName
+			s.searchEnclosingNamespace(scope.getQualifiedName())
 		}
 	}
-	if otherName != "" {
-		return global{}, fmt.Errorf("%s may mean %s or %s", name, foundName, otherName)
-	}
-	return found, nil
+	return s.getResult()
 }
 
-// classDefinition is zero for a class that a module lacks, or has in different forms.
-type classDefinition struct {
-	unit  condition.Unit
-	entry *dwarf.Entry
-}
-
-// NewReader implements condition.Unit.
-func (u *unitIndex) NewReader() *dwarf.Reader { return u.getTree().data.Reader() }
-
-// FindDefinition implements condition.Unit.
-func (u *unitIndex) FindDefinition(declaration *dwarf.Entry) (condition.Unit, *dwarf.Entry) {
-	name := u.getQualifiedName(declaration)
-	if _, isKnown := u.info.definitions[name]; !isKnown {
-		u.info.definitions[name] = u.info.searchDefinition(name)
-	}
-	return u.info.definitions[name].unit, u.info.definitions[name].entry
-}
-
-func (d *debugInfo) searchDefinition(name string) (found classDefinition) {
-	for _, compiled := range d.units {
-		unit := newUnitIndex(d, compiled)
-		switch entry := unit.getEntries().classes[name]; {
-		case entry == nil:
-		case found.entry == nil:
-			found = classDefinition{unit, entry}
-		// In C, each unit may have its own struct of this name.
-		case entry.Val(dwarf.AttrByteSize) != found.entry.Val(dwarf.AttrByteSize), entry.Val(dwarf.AttrDeclLine) != found.entry.Val(dwarf.AttrDeclLine):
-			return classDefinition{}
+// listBlockChildren also notes the using directives of block.
+func (s *nameSearch) listBlockChildren(block declaration) []declaration {
+	children := block.listInstanceChildren()
+	for _, child := range children {
+		if child.Tag == dwarf.TagImportedModule {
+			s.directives = append(s.directives, child)
 		}
 	}
-	return found
+	return children
+}
+
+// searchFunction searches s.blocks. An optimized block can lack addresses, and then may or may not be around the position.
+func (s *nameSearch) searchFunction() {
+	var hoisted []match
+	var variables []declaration
+	hasNoAddress := func(block declaration) bool { return block.Val(dwarf.AttrLowpc) == nil && block.Val(dwarf.AttrRanges) == nil }
+	certainLine := 0
+	for _, block := range s.blocks {
+		children := s.listBlockChildren(block)
+		for _, found := range s.removeLaterLocals(s.selectDeclarations(children)) {
+			if mayBeHoisted(found.declaration, block) {
+				hoisted = append(hoisted, found)
+			} else if !s.isEnded {
+				s.addMatches([]match{found}, true, true)
+				certainLine = s.getLine(found.declaration)
+			}
+		}
+		if !s.isEnded {
+			s.addMatches(s.removeLaterLocals(s.searchInnerBlocks(children, hasNoAddress, 0)), true, false)
+		}
+		variables = append(variables, slices.DeleteFunc(children, func(child declaration) bool { return child.Tag != dwarf.TagVariable })...)
+	}
+	// Of two visible declarations in a function, the later one hides the other.
+	slices.SortFunc(hoisted, func(a, b match) int { return s.getLine(b.declaration) - s.getLine(a.declaration) })
+	for _, found := range hoisted {
+		line := s.getLine(found.declaration)
+		if line > 0 && line < certainLine {
+			return
+		}
+		// A static variable has an address only if a statement in its scope uses it. The enumeration of a visible variable is visible.
+		isCertain := found.Tag == dwarf.TagVariable && line > s.previousLine || found.Tag == dwarf.TagEnumerator &&
+			slices.ContainsFunc(variables, func(variable declaration) bool {
+				return !s.isDeclaredLater(variable) && variable.getType().isSameEntity(found.getParent())
+			})
+		if isCertain && certainLine > 0 && line > certainLine {
+			s.matches = slices.DeleteFunc(s.matches, func(other resolvedName) bool { return s.getLine(other.declaration) == certainLine })
+		}
+		if s.addMatches([]match{found}, true, isCertain); isCertain {
+			return
+		}
+	}
+}
+
+// removeLaterLocals sets s.laterLocal.
+func (s *nameSearch) removeLaterLocals(matches []match) []match {
+	return slices.DeleteFunc(matches, func(found match) bool {
+		if s.isDeclaredLater(found.declaration) {
+			s.laterLocal = cmp.Or(s.laterLocal, resolvedName{found.declaration, true})
+			return true
+		}
+		return false
+	})
+}
+
+// searchInnerBlocks returns the matches in those blocks among children, at any depth, that isIncluded accepts.
+func (s *nameSearch) searchInnerBlocks(children []declaration, isIncluded func(declaration) bool, depth int) (matches []match) {
+	for _, child := range children {
+		if child.Tag == dwarf.TagLexDwarfBlock && isIncluded(child) && depth < maxBlockDepth {
+			grandchildren := child.listInstanceChildren()
+			matches = slices.Concat(matches, s.selectDeclarations(grandchildren), s.searchInnerBlocks(grandchildren, isIncluded, depth+1))
+		}
+	}
+	return matches
+}
+
+// searchEnclosingBlock searches a block around a lambda or a local class. Compilers move those out of inner blocks.
+func (s *nameSearch) searchEnclosingBlock(block declaration) {
+	children, isLater := s.listBlockChildren(block), func(found match) bool { return s.isDeclaredLater(found.declaration) }
+	s.addMatches(slices.DeleteFunc(s.searchInnerBlocks(children, func(declaration) bool { return true }, 0), isLater), false, false)
+	for _, found := range slices.DeleteFunc(s.selectDeclarations(children), isLater) {
+		s.addMatches([]match{found}, false, !mayBeHoisted(found.declaration, block))
+	}
+	if block.isNamelessFunction() && !s.isEnded {
+		s.unknownScope = "the enclosing function"
+	}
+}
+
+func (s *nameSearch) searchEnclosingClass(class declaration) {
+	matches, incompleteClass := s.searchClass(class, 0)
+	if len(matches) == 0 && incompleteClass.exists() {
+		s.unknownScope = cmp.Or(incompleteClass.getQualifiedName(), "the enclosing class")
+	}
+	// A template does not see the members of a base class that depends on its parameters.
+	s.addMatches(matches, false, len(matches) == 0 || !matches[0].isInherited || !strings.Contains(class.getQualifiedName(), "<"))
+}
+
+// searchEnclosingNamespace includes the names that a using directive on the way nominates, if they come from within the namespace.
+func (s *nameSearch) searchEnclosingNamespace(qualifiedName string) {
+	table := s.getTable()
+	s.directives = append(s.directives, table.getNamespace(qualifiedName).directives...)
+	names := slices.DeleteFunc(table.listNominatedNamespaces(s.directives), func(name string) bool {
+		return qualifiedName != "" && !strings.HasPrefix(name, qualifiedName+"::")
+	})
+	names = append(names, qualifiedName)
+	if s.addMatches(s.searchNamespaces(table, names), false, true); !s.isEnded {
+		s.searchOtherUnits(names)
+	}
+}
+
+// searchOtherUnits finds a variable that another unit defines. Clang describes no extern declaration, and GCC only those that are used.
+func (s *nameSearch) searchOtherUnits(namespaceNames []string) {
+	index := s.getFunction().file.index
+	for _, namespaceName := range namespaceNames {
+		qualifiedName := joinNames(namespaceName, s.fullName)
+		symbols := index.listObjectSymbols(qualifiedName)
+		if len(symbols) == 0 {
+			continue
+		}
+		definitions := index.listVariableDefinitions(qualifiedName[strings.LastIndex(qualifiedName, ":")+1:])
+		if found := slices.IndexFunc(definitions, func(d declaration) bool {
+			return d.getAttribute(dwarf.AttrExternal) != nil && d.getQualifiedName() == qualifiedName
+		}); found >= 0 {
+			s.addMatches([]match{{declaration: definitions[found]}}, false, false)
+		} else if slices.ContainsFunc(symbols, func(symbol elf.Symbol) bool { return elf.ST_BIND(symbol.Info) != elf.STB_LOCAL }) {
+			s.err, s.isEnded = fmt.Errorf("a condition cannot read %s, which has no debug information or belongs to another library", qualifiedName), true
+		}
+	}
+}
+
+// searchScope finds the identifier that follows the name of scope, or a leading `::` if that is no declaration.
+func (s *nameSearch) searchScope(scope declaration) (resolvedName, error) {
+	if scope.hasTag(dwarf.TagTypedef, dwarf.TagTemplateTypeParameter) {
+		scope = scope.getType()
+	}
+	switch {
+	case scope.isClass():
+		matches, _ := s.searchClass(scope, 0)
+		s.addMatches(matches, false, true)
+	case scope.hasTag(dwarf.TagEnumerationType):
+		s.addMatches(s.selectDeclarations(scope.getDefinition().listChildren()), false, true)
+	case !scope.exists(), scope.Tag == dwarf.TagNamespace:
+		table, names := s.getTable(), []string{""}
+		if scope.exists() {
+			names[0] = scope.getQualifiedName()
+		}
+		if s.addMatches(s.searchNamespaces(table, names), false, true); !s.isEnded {
+			s.searchOtherUnits(names)
+			s.addMatches(s.searchNamespaces(table, table.listNominatedNamespaces(table.getNamespace(names[0]).directives)), false, true)
+		}
+	}
+	return s.getResult()
+}
+
+// searchOtherScopes accepts the only variable or constant of the unit whose name ends with fullName. Rust describes no `use`.
+func (s *nameSearch) searchOtherScopes() (resolvedName, error) {
+	s.matches = nil
+	for _, d := range s.getTable().constants[s.fullName[strings.LastIndex(s.fullName, ":")+1:]] {
+		if strings.HasSuffix("::"+d.getQualifiedName(), "::"+s.fullName) {
+			s.addMatches([]match{{declaration: d}}, false, true)
+		}
+	}
+	return s.getResult()
 }

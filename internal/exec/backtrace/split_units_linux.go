@@ -42,7 +42,7 @@ func (d *debugFiles) loadSplitUnit(file *mappedFile, skeleton *dwarf.Entry) unit
 	content, abbreviations, stringOffsets := split.readSection(".debug_info.dwo"), split.readSection(".debug_abbrev.dwo"), split.readSection(".debug_str_offsets.dwo")
 	addressOffset, _ := cmp.Or(skeleton.Val(dwarf.AttrAddrBase), skeleton.Val(gnuAddressBase)).(int64)
 	baseAddress, _ := skeleton.Val(dwarf.AttrLowpc).(uint64)
-	var tree unitTree
+	tree := unitTree{splitFile: split}
 	var ranges []byte
 	gnuID, isGNU := skeleton.Val(gnuDwoID).(int64)
 	if isGNU {

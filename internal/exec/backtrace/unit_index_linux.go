@@ -22,6 +22,13 @@ type scope struct {
 
 func (s *scope) isInlined() bool { return s.entry.Tag == dwarf.TagInlinedSubroutine }
 
+func (s *scope) getSize() (size uint64) {
+	for _, bounds := range s.ranges {
+		size += bounds[1] - bounds[0]
+	}
+	return size
+}
+
 // getFunction returns the innermost function or inlined call around s, which may be nil.
 func (s *scope) getFunction() *scope {
 	for s != nil && s.entry.Tag == dwarf.TagLexDwarfBlock {
@@ -30,17 +37,11 @@ func (s *scope) getFunction() *scope {
 	return s
 }
 
-// global is a variable outside functions, or an enumerator of enumeration.
-type global struct{ entry, enumeration *dwarf.Entry }
-
 // unitEntries is the result of one walk over the entries of a unit.
 type unitEntries struct {
 	// scopes has each scope after its parent.
-	scopes  []*scope
-	globals []global
-	// classes has the definitions of classes outside functions, by their qualified names.
-	classes map[string]*dwarf.Entry
-	// qualifiers has the namespaces and classes around functions, classes and globals, such as "std::chrono::".
+	scopes []*scope
+	// qualifiers has the namespaces and classes around functions, such as "std::chrono::".
 	qualifiers map[dwarf.Offset]string
 	// hasLocationLists is set if the compiler has tracked variables, whose locations are then valid in prologues too.
 	hasLocationLists bool
@@ -83,12 +84,10 @@ func (u *unitIndex) readRows() (rows []dwarf.LineEntry) {
 
 func (u *unitIndex) readEntries() *unitEntries {
 	type level struct {
-		entry     *dwarf.Entry
 		scope     *scope
 		qualifier string
-		isLocal   bool
 	}
-	tree, result := u.getTree(), &unitEntries{classes: map[string]*dwarf.Entry{}, qualifiers: map[dwarf.Offset]string{}}
+	tree, result := u.getTree(), &unitEntries{qualifiers: map[dwarf.Offset]string{}}
 	reader := tree.data.Reader()
 	reader.Seek(tree.offset)
 	for levels := []level{{}}; ; {
@@ -100,7 +99,7 @@ func (u *unitIndex) readEntries() *unitEntries {
 			result.hasLocationLists = true
 		}
 		outer := levels[len(levels)-1]
-		inner := level{entry, outer.scope, outer.qualifier, outer.isLocal}
+		inner := outer
 		switch entry.Tag {
 		case 0:
 			levels = levels[:len(levels)-1]
@@ -110,27 +109,16 @@ func (u *unitIndex) readEntries() *unitEntries {
 				if declaration, found := cmp.Or(entry.Val(dwarf.AttrAbstractOrigin), entry.Val(dwarf.AttrSpecification)).(dwarf.Offset); found {
 					inner.qualifier = cmp.Or(result.qualifiers[declaration], outer.qualifier)
 				}
-				result.qualifiers[entry.Offset], inner.scope, inner.isLocal = inner.qualifier, nil, true
+				result.qualifiers[entry.Offset], inner.scope = inner.qualifier, nil
 			} else if outer.scope == nil {
 				break
 			}
 			if created := tree.newScope(entry, inner.scope); created != nil {
 				inner.scope, result.scopes = created, append(result.scopes, created)
 			}
-		case dwarf.TagMember:
-			if entry.Val(dwarf.AttrDeclaration) != nil {
-				result.qualifiers[entry.Offset] = outer.qualifier
-			}
-		case dwarf.TagVariable, dwarf.TagEnumerator:
-			if isQualifier(outer.entry) && !outer.isLocal || len(levels) == 2 {
-				result.globals, result.qualifiers[entry.Offset] = append(result.globals, global{entry, outer.entry}), outer.qualifier
-			}
 		default:
 			if name, _ := entry.Val(dwarf.AttrName).(string); name != "" && isQualifier(entry) {
-				result.qualifiers[entry.Offset], inner.qualifier = outer.qualifier, outer.qualifier+name+"::"
-				if entry.Val(dwarf.AttrByteSize) != nil && entry.Val(dwarf.AttrDeclaration) == nil && !outer.isLocal {
-					result.classes[outer.qualifier+name] = entry
-				}
+				inner.qualifier = outer.qualifier + name + "::"
 			}
 		}
 		if entry.Children {
@@ -212,17 +200,13 @@ func (u *unitIndex) listFileRows(query SiteQuery) (rows []dwarf.LineEntry) {
 	return slices.DeleteFunc(slices.Clone(u.getRows()), func(row dwarf.LineEntry) bool { return !slices.Contains(files, row.File) })
 }
 
-// getFilePath returns the source that attribute of entry names, or "".
-func (u *unitIndex) getFilePath(entry *dwarf.Entry, attribute dwarf.Attr) string {
-	if index, found := entry.Val(attribute).(int64); found && uint64(index) < uint64(len(u.lines.Files())) {
-		return getSourcePath(u.entry, u.lines.Files()[index])
-	}
-	return ""
+func (u *unitIndex) newDeclaration(entry *dwarf.Entry) declaration {
+	return declaration{entry, u.info.declarations.getFile(u.entry, u.getTree)}
 }
 
 // getFirstLine returns the line at which the definition of function begins, or 0 if that is not in file.
 func (u *unitIndex) getFirstLine(function *scope, file *dwarf.LineFile) int {
-	if u.getFilePath(u.getTree().findOwner(function.entry, dwarf.AttrDeclFile), dwarf.AttrDeclFile) != getSourcePath(u.entry, file) {
+	if u.newDeclaration(function.entry).getSourcePath(dwarf.AttrDeclFile) != getSourcePath(u.entry, file) {
 		return 0
 	}
 	line, _ := u.getTree().findOwner(function.entry, dwarf.AttrDeclLine).Val(dwarf.AttrDeclLine).(int64)
@@ -235,6 +219,10 @@ func (u *unitIndex) findScope(row dwarf.LineEntry) (found *scope) {
 	bestLine := -1
 	for _, candidate := range u.getEntries().scopes {
 		if candidate.entryAddress != row.Address && !containsAddress(candidate.ranges, row.Address) {
+			continue
+		}
+		// The blocks of a coroutine of GCC can overlap without being nested.
+		if found != nil && found.getFunction() == candidate.getFunction() && candidate.getSize() > found.getSize() {
 			continue
 		}
 		if line := u.rankFunction(candidate.getFunction(), row); line >= bestLine {
@@ -290,7 +278,7 @@ func (u *unitIndex) listFrames(innermost *scope, row dwarf.LineEntry) []*pb.Nati
 	for call := innermost.getFunction(); call.isInlined(); call = call.parent.getFunction() {
 		frames[len(frames)-1].Function = cleanText(u.getTree().getFunctionName(call.entry))
 		line, _ := call.entry.Val(dwarf.AttrCallLine).(int64)
-		frames = append(frames, &pb.NativeFrame{File: cleanText(u.getFilePath(call.entry, dwarf.AttrCallFile)), Line: uint32(line)})
+		frames = append(frames, &pb.NativeFrame{File: cleanText(u.newDeclaration(call.entry).getSourcePath(dwarf.AttrCallFile)), Line: uint32(line)})
 	}
 	return frames
 }

@@ -2,7 +2,6 @@ package backtrace
 
 import (
 	"bytes"
-	"cmp"
 	"debug/dwarf"
 	"debug/elf"
 	"encoding/binary"
@@ -16,66 +15,117 @@ import (
 	"allstop/internal/exec/condition"
 )
 
-// The opcodes DW_OP_addrx and DW_OP_GNU_addr_index, which package op lacks.
-const addressIndexOpcode, gnuAddressIndexOpcode = 0xa1, 0xfb
-
 // variableScope implements condition.Scope for one address.
 type variableScope struct {
 	module    *module
 	unit      *unitIndex
 	innermost *scope
 	address   uint64
+	// row is the statement at address.
+	row dwarf.LineEntry
 }
 
-func (v *variableScope) FindLocal(name string) *condition.Variable {
+func (v *variableScope) getPosition() sourcePosition {
+	position := sourcePosition{path: getSourcePath(v.unit.entry, v.row.File), line: v.row.Line}
 	for scope := v.innermost; scope != v.innermost.getFunction().parent; scope = scope.parent {
-		if found := v.unit.findInBlock(scope.entry, name, 0); found.entry != nil {
-			return v.newVariable(name, cmp.Or(found.enumeration, found.entry), v.findProgram(found.entry))
+		position.blocks = append(position.blocks, v.unit.newDeclaration(scope.entry))
+	}
+	for _, row := range v.unit.getRows() {
+		if row.File == v.row.File && row.Line < position.line && containsAddress(v.innermost.getFunction().ranges, row.Address) {
+			position.previousLine = max(position.previousLine, row.Line)
 		}
 	}
-	return nil
+	return position
 }
 
-func (v *variableScope) FindGlobal(name string) (*condition.Variable, error) {
-	found, err := v.unit.findGlobal(v.innermost.getFunction().entry, name)
-	if found.entry == nil {
-		return nil, err
+// FindName implements condition.Scope.
+func (v *variableScope) FindName(name string) (condition.Variable, error) {
+	found, err := v.getPosition().resolveName(name)
+	if err != nil || isDataMember(found.declaration) {
+		return condition.Variable{}, err
 	}
-	foundName := v.unit.getQualifiedName(found.entry)
-	program, tree := v.findProgram(found.entry), v.unit.getTree()
-	if found.entry.Tag == dwarf.TagEnumerator {
-		return v.newVariable(name, found.enumeration, program), nil
-	}
-	if tree.findOwner(found.entry, dwarf.AttrExternal).Tag == 0 {
-		return v.newVariable(name, found.entry, program), nil
-	}
-	symbolName := cmp.Or(tree.findOwner(found.entry, dwarf.AttrLinkageName).Val(dwarf.AttrLinkageName), any(foundName))
-	isDefinition := func(symbol elf.Symbol) bool {
-		return symbol.Name == symbolName && elf.ST_TYPE(symbol.Info) == elf.STT_OBJECT && elf.ST_BIND(symbol.Info) != elf.STB_LOCAL && symbol.Section != elf.SHN_UNDEF
-	}
-	// A module may lack either table.
-	exportedSymbols, _ := v.module.DynamicSymbols()
-	if v.module.Section(".interp") == nil && slices.ContainsFunc(exportedSymbols, isDefinition) {
-		return nil, fmt.Errorf("a condition cannot read %s, which a shared library exports, so that the dynamic linker chooses its address", name)
-	}
-	if program == nil {
-		symbols, _ := v.module.getDebugInfo().file.Symbols()
-		index := slices.IndexFunc(symbols, isDefinition)
-		if index < 0 {
-			return nil, fmt.Errorf("a condition cannot read %s, which is hidden or belongs to another library", name)
-		}
-		program = byteOrder.AppendUint64([]byte{byte(op.DW_OP_addr)}, symbols[index].Value)
-	}
-	return v.newVariable(name, found.entry, program), nil
+	return v.newVariable(name, found)
 }
 
-// newVariable returns a variable with the type of entry.
-func (v *variableScope) newVariable(name string, entry *dwarf.Entry, program []byte) *condition.Variable {
-	location := condition.Location{Name: name, Program: condition.NewProgram(program), Frame: v.describeFrame()}
+// FindMember implements condition.Scope.
+func (v *variableScope) FindMember(class condition.Type, name string) (_ condition.Variable, found bool, _ error) {
+	matches, _ := nameQuery{name, isNamedValue}.searchClass(newTypeDeclaration(class), 0)
+	if len(matches) == 0 {
+		return condition.Variable{}, false, nil
+	}
+	member := matches[0]
+	switch {
+	case slices.ContainsFunc(matches, func(other match) bool {
+		return !other.isSameEntity(member.declaration) || isDataMember(other.declaration) && other.offset != member.offset
+	}):
+		return condition.Variable{}, true, fmt.Errorf("several base classes have a member %s", name)
+	case !isDataMember(member.declaration):
+		variable, err := v.newVariable(name, resolvedName{declaration: member.declaration})
+		return variable, true, err
+	case member.offset < 0:
+		return condition.Variable{}, true, fmt.Errorf("a condition cannot read %s, which is a bit field or belongs to a virtual base class", name)
+	}
+	return condition.Variable{Type: condition.FindType(member.file, member.Entry), Offset: member.offset}, true, nil
+}
+
+func (v *variableScope) newVariable(name string, found resolvedName) (condition.Variable, error) {
+	definition, program, err := v.findValue(name, found)
+	if err != nil {
+		return condition.Variable{}, err
+	}
+	if address, isStatic := getStaticAddress(program); isStatic && !v.module.hasAddress(address) {
+		program = nil // The linker has discarded the variable.
+	} else if isStatic && v.module.isInterposable(address) {
+		return condition.Variable{}, fmt.Errorf("a condition cannot read %s, which a shared library exports, so that the dynamic linker chooses its address", name)
+	}
+	location := &condition.Location{Name: name, Program: condition.NewProgram(program), Frame: v.describeFrame()}
 	if len(location.Program.EntryRegisters) > 0 {
 		location.Calls = v.collectCalls()
 	}
-	return &condition.Variable{Type: condition.FindType(v.unit, v.unit.getTree().findOwner(entry, dwarf.AttrType)), Location: location}
+	if found.Tag == dwarf.TagEnumerator {
+		return condition.Variable{Type: condition.NewEnumeratorType(found.file, found.getParent().Entry), Location: location}, nil
+	}
+	return condition.Variable{Type: condition.FindType(definition.file, definition.findOwner(dwarf.AttrType).Entry), Location: location}, nil
+}
+
+// findValue returns the declaration that describes the value of found best, and the result of findProgram for that.
+func (v *variableScope) findValue(name string, found resolvedName) (definition declaration, program []byte, _ error) {
+	location := found.findOwner(dwarf.AttrLocation)
+	isAutomatic := location.Tag != 0 && !hasStaticAddress(location.Entry) && (found.Tag == dwarf.TagFormalParameter || found.getParent().isBlock())
+	switch {
+	case found.getAttribute(dwarf.AttrConstValue) != nil, location.Tag != 0 && (found.isInFrame || !isAutomatic):
+		return found.declaration, v.findProgram(found.declaration), nil
+	case isAutomatic:
+		return definition, nil, fmt.Errorf("%s is a local variable of an enclosing function, and is not captured", name)
+	case found.Tag == dwarf.TagFormalParameter:
+		return found.declaration, nil, nil
+	}
+	identifier, position, index := found.getName(), v.getPosition(), found.file.index
+	findDefinition := func(definitions []declaration) bool {
+		if index := slices.IndexFunc(definitions, found.isSameEntity); index >= 0 {
+			definition = definitions[index]
+		}
+		return definition.exists()
+	}
+	if findDefinition(found.getTable().definitions[identifier]) || findDefinition(position.getTable().definitions[identifier]) {
+		return definition, v.findProgram(definition), nil
+	}
+	isExternal := found.getAttribute(dwarf.AttrExternal) != nil
+	if isExternal {
+		for _, symbol := range index.listObjectSymbols(found.getQualifiedName()) {
+			if elf.ST_TYPE(symbol.Info) == elf.STT_OBJECT && elf.ST_BIND(symbol.Info) != elf.STB_LOCAL && symbol.Section != elf.SHN_UNDEF {
+				return found.declaration, newAddressProgram(symbol.Value), nil
+			}
+		}
+	}
+	// After link-time optimization, the address of a variable is in any of the units that have code.
+	if (isExternal || position.getTable() != position.getFunction().getTable()) && findDefinition(index.listVariableDefinitions(identifier)) {
+		return definition, v.findProgram(definition), nil
+	}
+	if isExternal {
+		return definition, nil, fmt.Errorf("a condition cannot read %s, which is optimized out or belongs to another library", name)
+	}
+	return found.declaration, nil, nil
 }
 
 func (v *variableScope) getOutermostFunction() *scope {
@@ -114,47 +164,4 @@ func (v *variableScope) describeFrame() condition.Frame {
 		}
 	}
 	return result
-}
-
-// findProgram returns the DWARF expression that locates the variable entry, or nil if it has no value at the address.
-func (v *variableScope) findProgram(entry *dwarf.Entry) []byte {
-	tree := v.unit.getTree()
-	switch constant := tree.findOwner(entry, dwarf.AttrConstValue).Val(dwarf.AttrConstValue).(type) {
-	case int64:
-		return byteOrder.AppendUint64([]byte{byte(op.DW_OP_implicit_value), wordSize}, uint64(constant))
-	case []byte:
-		return append(binary.AppendUvarint([]byte{byte(op.DW_OP_implicit_value)}, uint64(len(constant))), constant...)
-	}
-	info, location := v.module.getDebugInfo(), tree.findOwner(entry, dwarf.AttrLocation).Val(dwarf.AttrLocation)
-	addressBase, _ := cmp.Or(v.unit.entry.Val(dwarf.AttrAddrBase), v.unit.entry.Val(gnuAddressBase)).(int64)
-	program, isSingle := location.([]byte)
-	// The lists of a split unit are in its own file, and are not read.
-	if location != nil && !isSingle && tree.data == info.data {
-		program = v.searchLocationList(info.file, location, uint64(addressBase))
-	}
-	if len(program) > 0 && (program[0] == addressIndexOpcode || program[0] == gnuAddressIndexOpcode) {
-		index, size := binary.Uvarint(program[1:])
-		return slices.Concat([]byte{byte(op.DW_OP_addr)}, info.file.readSection(".debug_addr")[uint64(addressBase)+index*wordSize:][:wordSize], program[1+size:])
-	}
-	return program
-}
-
-// searchLocationList takes the offset of a list as an int64, or its index as a uint64.
-func (v *variableScope) searchLocationList(file *mappedFile, list any, addressBase uint64) []byte {
-	// The header of a unit has 12 bytes in DWARF 5, and 11 before. The version follows its length.
-	const offsetSize, versionDistance = 4, 8
-	offset, _ := list.(int64)
-	reader, isFunctionEntry := &locationList{}, v.address == v.getOutermostFunction().entryAddress
-	reader.baseAddress, _ = v.unit.entry.Val(dwarf.AttrLowpc).(uint64)
-	if v.unit.entry.Offset < versionDistance || byteOrder.Uint16(file.readSection(".debug_info")[v.unit.entry.Offset-versionDistance:]) != 5 {
-		reader.content = file.readSection(".debug_loc")[offset:]
-		return findLocation(reader.iterateOldEntries, v.address, isFunctionEntry)
-	}
-	lists := file.readSection(".debug_loclists")
-	if index, isIndex := list.(uint64); isIndex {
-		tableOffset, _ := v.unit.entry.Val(dwarf.AttrLoclistsBase).(int64)
-		offset = tableOffset + int64(byteOrder.Uint32(lists[uint64(tableOffset)+index*offsetSize:]))
-	}
-	reader.content, reader.addresses = lists[offset:], file.readSection(".debug_addr")[addressBase:]
-	return findLocation(reader.iterateEntries, v.address, isFunctionEntry)
 }

@@ -38,7 +38,7 @@ gdb.execute("run")
 
 func TestHitsAndValuesInOptimizedCodeEqualThoseOfGDB(t *testing.T) {
 	t.Parallel()
-	forEachProgram(t, []string{"g++ -g -Og", "g++ -g -O2", "g++ -gdwarf-4 -O1", "clang++ -gdwarf-4 -O2"}, compareValues)
+	forEachProgram(t, []string{"g++ -g -Og", "g++ -g -O2", "g++ -gdwarf-4 -O1", "clang++ -gdwarf-4 -O2", "g++ -g -O2 -gsplit-dwarf", "g++ -gdwarf-4 -O2 -gsplit-dwarf"}, compareValues)
 }
 
 func compareValues(t *testing.T, program string, g *programGenerator) {

@@ -6,16 +6,20 @@ import (
 	"slices"
 )
 
-// Variable is a variable or a named constant.
+// Variable is a variable, a named constant or a member.
 type Variable struct {
-	Type     Type
-	Location Location
+	Type Type
+	// Location is nil for a data member, which is at Offset in its object.
+	Location *Location
+	Offset   int64
 }
 
-// Scope has the names that are visible at one address. Both methods return nil for a name that they lack.
+// Scope has the names that are visible at one address.
 type Scope interface {
-	FindLocal(name string) *Variable
-	FindGlobal(name string) (*Variable, error)
+	// FindName returns the zero value for a data member of the object of the function.
+	FindName(name string) (Variable, error)
+	// FindMember also searches base classes and anonymous members.
+	FindMember(class Type, name string) (_ Variable, found bool, _ error)
 }
 
 // term is a compiled operand. If its operator is operatorLoad and it has no format yet, it is an object of objectType. Otherwise
@@ -23,6 +27,8 @@ type Scope interface {
 type term struct {
 	*Expression
 	objectType *Type
+	// isPromotedToInt is the result of Type.isPromotedToInt for a number.
+	isPromotedToInt bool
 }
 
 func (t term) isObject() bool { return t.Format.Size == 0 }
@@ -30,16 +36,16 @@ func (t term) isObject() bool { return t.Format.Size == 0 }
 func (t term) getAddress(objectType Type) term {
 	address := *t.Expression
 	address.Operator, address.Format = operatorAddress, pointerFormat
-	return term{&address, &objectType}
+	return term{Expression: &address, objectType: &objectType}
 }
 
 // newObject follows a reference.
 func newObject(load Expression, objectType Type) term {
 	if load.Operator = operatorLoad; objectType.entry.Tag != dwarf.TagReferenceType && objectType.entry.Tag != dwarf.TagRvalueReferenceType {
-		return term{&load, &objectType}
+		return term{Expression: &load, objectType: &objectType}
 	}
 	load.Format = pointerFormat
-	return term{newOperation(operatorLoad, Format{}, &load), new(objectType.getTarget())}
+	return term{Expression: newOperation(operatorLoad, Format{}, &load), objectType: new(objectType.getTarget())}
 }
 
 // CompileText returns the condition text for the address of scope.
@@ -58,12 +64,21 @@ type compiler struct{ scope Scope }
 
 func (c compiler) compileScalar(tree *syntax) (term, error) {
 	result, err := c.compileTerm(tree)
-	if err != nil || !result.isObject() {
+	if err != nil {
 		return result, err
 	}
+	return loadScalar(result, tree)
+}
+
+// loadScalar returns the value of result, which is the term of tree.
+func loadScalar(result term, tree *syntax) (_ term, err error) {
+	if !result.isObject() {
+		return result, nil
+	}
+	result.Expression = new(*result.Expression)
 	switch format, isNumber := result.objectType.getFormat(); {
 	case isNumber:
-		result.Format, result.objectType = format, nil
+		result.Format, result.isPromotedToInt, result.objectType = format, result.objectType.isPromotedToInt(), nil
 	case result.objectType.entry.Tag == dwarf.TagPointerType:
 		result.Format, result.objectType = pointerFormat, new(result.objectType.getTarget())
 	case result.objectType.entry.Tag == dwarf.TagArrayType:
@@ -81,8 +96,11 @@ func (c compiler) compileTerm(tree *syntax) (term, error) {
 	case len(tree.operands) == 1:
 		return c.compileUnary(tree.token, tree.operands[0])
 	case tree.token == ".":
-		member, _, err := c.compileMember(tree.operands[0], tree.operands[1].token)
-		return member, err
+		owner, err := c.compileTerm(tree.operands[0])
+		if err == nil {
+			owner, _, err = c.selectMember(owner, tree.operands[0], tree.operands[1].token)
+		}
+		return owner, err
 	}
 	var operands [2]term
 	for index, operand := range tree.operands {
@@ -104,47 +122,65 @@ func (c compiler) compileLeaf(token string) (term, error) {
 	if constant := parseLiteral(token); constant != nil {
 		return term{Expression: constant}, nil
 	}
-	variable := c.scope.FindLocal(token)
-	if variable == nil && c.scope.FindLocal("this") != nil {
-		// In a lambda, Clang's this is the closure, whose member of that name is the captured pointer.
-		for _, owner := range []*syntax{newSyntax("this"), newSyntax(".", newSyntax("this"), newSyntax("this"))} {
-			if member, found, err := c.compileMember(owner, token); found {
-				return member, err
-			}
-		}
+	variable, err := c.scope.FindName(token)
+	if err != nil {
+		return term{}, err
 	}
-	if variable == nil {
-		var err error
-		if variable, err = c.scope.FindGlobal(token); err != nil {
-			return term{}, err
-		} else if variable == nil {
-			return term{}, fmt.Errorf("no variable %s is visible here", token)
-		}
+	if variable.Location != nil && token != "this" {
+		return newVariableObject(variable), nil
 	}
-	return newObject(Expression{Location: &variable.Location}, variable.Type), nil
+	this, err := c.scope.FindName("this")
+	if err != nil || this.Location == nil {
+		return term{}, fmt.Errorf("%s is a member, and this function has no object", token)
+	}
+	// In a lambda, Clang's this is the closure, whose member of that name is the captured pointer.
+	owner, ownerTree := newVariableObject(this), newSyntax("this")
+	member, found, err := c.selectMember(owner, ownerTree, token)
+	if found {
+		return member, err
+	} else if token == "this" {
+		return owner, nil
+	}
+	if captured, isCaptured, _ := c.selectMember(owner, ownerTree, "this"); isCaptured {
+		member, _, err = c.selectMember(captured, ownerTree, token)
+	}
+	return member, err
 }
 
-// compileMember also accepts a pointer as the owner, as GDB and Rust do.
-func (c compiler) compileMember(ownerTree *syntax, name string) (_ term, found bool, _ error) {
-	owner, err := c.compileTerm(ownerTree)
-	if err == nil && (!owner.isObject() || owner.objectType.entry.Tag == dwarf.TagPointerType) {
-		owner, err = c.compileUnary("*", ownerTree)
+func newVariableObject(variable Variable) term {
+	return newObject(Expression{Location: variable.Location}, variable.Type)
+}
+
+// selectMember takes the term of ownerTree. It also accepts a pointer as the owner, as GDB and Rust do.
+func (c compiler) selectMember(owner term, ownerTree *syntax, name string) (_ term, found bool, err error) {
+	if !owner.isObject() || owner.objectType.entry.Tag == dwarf.TagPointerType {
+		if owner, err = followPointer(owner, ownerTree); err != nil {
+			return term{}, false, err
+		}
 	}
-	if err != nil {
-		return term{}, false, err
-	}
-	member, found := owner.objectType.findMember(name, 0)
+	member, found, err := c.scope.FindMember(*owner.objectType, name)
 	switch {
+	case err != nil:
+		return term{}, found, err
 	case !found:
 		return term{}, false, fmt.Errorf("the debug information of %s has no member %s", ownerTree, name)
-	case member.staticName != "":
-		variable, err := c.compileLeaf(member.staticName)
-		return variable, true, err
-	case member.offset < 0:
-		return term{}, true, fmt.Errorf("a condition cannot read %s, which is a bit field or belongs to a virtual base class", name)
+	case member.Location != nil:
+		return newVariableObject(member), true, nil
 	}
-	owner.Value += uint64(member.offset)
-	return newObject(*owner.Expression, member.Type), true, nil
+	load := *owner.Expression
+	load.Value += uint64(member.Offset)
+	return newObject(load, member.Type), true, nil
+}
+
+// followPointer returns the object to which pointer, the term of tree, points.
+func followPointer(pointer term, tree *syntax) (term, error) {
+	pointer, err := loadScalar(pointer, tree)
+	if err != nil {
+		return term{}, err
+	} else if pointer.objectType == nil {
+		return term{}, fmt.Errorf("%s is not a pointer", tree)
+	}
+	return newObject(Expression{Operands: []*Expression{pointer.Expression}}, *pointer.objectType), nil
 }
 
 func (c compiler) compileUnary(operator string, operand *syntax) (term, error) {
@@ -162,13 +198,11 @@ func (c compiler) compileUnary(operator string, operand *syntax) (term, error) {
 		}
 		return object.getAddress(*object.objectType), nil
 	case "*":
-		pointer, err := c.compileScalar(operand)
+		pointer, err := c.compileTerm(operand)
 		if err != nil {
 			return term{}, err
-		} else if pointer.objectType == nil {
-			return term{}, fmt.Errorf("%s is not a pointer", operand)
 		}
-		return newObject(Expression{Operands: []*Expression{pointer.Expression}}, *pointer.objectType), nil
+		return followPointer(pointer, operand)
 	}
 	return c.compileTerm(newSyntax(operator, newSyntax("0"), operand))
 }
@@ -185,13 +219,17 @@ func compilePointerArithmetic(tree *syntax, left, right term) (term, error) {
 	if right.objectType != nil {
 		return term{Expression: newOperation("/", long, newOperation("-", long, left.Expression, right.Expression), size)}, nil
 	}
-	return term{newOperation(tree.token, pointerFormat, left.Expression, newOperation("*", long, size, right.Expression)), left.objectType}, nil
+	return term{Expression: newOperation(tree.token, pointerFormat, left.Expression, newOperation("*", long, size, right.Expression)), objectType: left.objectType}, nil
 }
 
 // compileArithmetic applies the usual arithmetic conversions of C.
 func compileArithmetic(tree *syntax, left, right term) (term, error) {
 	common, isShift := intFormat, tree.token == "<<" || tree.token == ">>"
-	for index, format := range []Format{left.Format, right.Format} {
+	for index, operand := range []term{left, right} {
+		format := operand.Format
+		if operand.isPromotedToInt {
+			format = intFormat
+		}
 		isWider := format.Size > common.Size || format.Size == common.Size && format.IsUnsigned
 		if format.IsFloat && !common.IsFloat || format.IsFloat == common.IsFloat && isWider && (!isShift || index == 0) {
 			common = format

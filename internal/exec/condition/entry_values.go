@@ -52,12 +52,21 @@ var operandFormats = map[op.Opcode]string{
 	op.DW_OP_addr: "8", op.DW_OP_const1u: "1", op.DW_OP_const1s: "1", op.DW_OP_const2u: "2", op.DW_OP_const2s: "2", op.DW_OP_const4u: "4", op.DW_OP_const4s: "4",
 	op.DW_OP_const8u: "8", op.DW_OP_const8s: "8", op.DW_OP_constu: "v", op.DW_OP_consts: "v", op.DW_OP_pick: "1", op.DW_OP_plus_uconst: "v",
 	op.DW_OP_bra: "2", op.DW_OP_skip: "2", op.DW_OP_fbreg: "v", op.DW_OP_bregx: "vv", op.DW_OP_deref_size: "1",
+	op.DW_OP_call_frame_cfa: "", op.DW_OP_nop: "",
 }
 
 // NewProgram leaves the rest of code unchanged from the first operation that it does not know.
 func NewProgram(code []byte) Program {
+	p, operations := replaceEntryValues(code)
+	p.Code = expandRemainders(p.Code, operations)
+	return p
+}
+
+// replaceEntryValues also returns the offsets of the operations that it has passed.
+func replaceEntryValues(code []byte) (_ Program, operations []int) {
 	p := Program{Code: bytes.Clone(code)}
 	for rest := p.Code; len(rest) > 0; {
+		operations = append(operations, len(code)-len(rest))
 		opcode := op.Opcode(rest[0])
 		format, isKnown := operandFormats[opcode]
 		switch {
@@ -69,7 +78,7 @@ func NewProgram(code []byte) Program {
 		case opcode >= op.DW_OP_breg0 && opcode <= op.DW_OP_breg31:
 			format = "v"
 		case !isKnown && (opcode < op.DW_OP_deref || opcode > op.DW_OP_lit31):
-			return p
+			return p, operations
 		}
 		rest = rest[1:]
 		for _, operand := range format {
@@ -78,12 +87,12 @@ func NewProgram(code []byte) Program {
 				_, size = binary.Uvarint(rest)
 			}
 			if size <= 0 || size > len(rest) {
-				return p
+				return p, operations
 			}
 			rest = rest[size:]
 		}
 	}
-	return p
+	return p, operations
 }
 
 // runProgram returns the result of program in the frame f of thread, as op.ExecuteStackProgram does. calls is as Location.Calls.

@@ -17,8 +17,8 @@ const maxTextSize = 1000
 const grammarHint = "a condition in native code may have variables, members, elements, numbers, characters, and C's operators without side effects"
 
 var (
-	tokenPattern = regexp.MustCompile(`[\pL_][\pL\w]*(::[\pL_][\pL\w]*)*|0[xX]\w+|\.?\d([eE][-+]|[\w.])*|'(\\.|[^\\'])+'|->|<<|>>|[<>=!]=|&&|\|\||\+\+|--|\S`)
-	namePattern  = regexp.MustCompile(`^[\pL_]`)
+	tokenPattern = regexp.MustCompile(`(::)?[\pL_][\pL\w]*(::[\pL_][\pL\w]*)*|0[xX]\w+|\.?\d([eE][-+]|[\w.])*|'(\\.|[^\\'])+'|->|<<|>>|[<>=!]=|&&|\|\||\+\+|--|\S`)
+	namePattern  = regexp.MustCompile(`^(::)?[\pL_]`)
 	// literalPattern matches the start of a number or a character.
 	literalPattern = regexp.MustCompile(`^(\.?\d|'.)`)
 )

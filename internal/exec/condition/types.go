@@ -1,9 +1,8 @@
 package condition
 
 import (
-	"cmp"
 	"debug/dwarf"
-	"fmt"
+	"math"
 	"slices"
 )
 
@@ -21,11 +20,15 @@ const (
 // maxTypeDepth bounds chains of type entries, which damaged debug information can make cyclic.
 const maxTypeDepth = 64
 
-// Unit is the debug information of one compilation.
+// Unit is the debug information in one file.
 type Unit interface {
 	NewReader() *dwarf.Reader
-	// FindDefinition returns the class that declaration, an entry of this unit, names. The entry is nil unless the module has exactly one such class.
-	FindDefinition(declaration *dwarf.Entry) (Unit, *dwarf.Entry)
+	// FollowReference returns the entry to which attribute of entry refers, or nil.
+	FollowReference(entry *dwarf.Entry, attribute dwarf.Attr) *dwarf.Entry
+	// FindDefinition returns the definition of the type that entry may only declare, if the module has exactly one, and otherwise entry.
+	FindDefinition(entry *dwarf.Entry) (Unit, *dwarf.Entry)
+	// IsCPlusPlus reports whether entry describes code in that language.
+	IsCPlusPlus(entry *dwarf.Entry) bool
 }
 
 // Type is a type without its qualifiers and aliases. Unlike dwarf.Type, it covers references and base classes.
@@ -35,16 +38,15 @@ type Type struct {
 	entry *dwarf.Entry
 	// dimension is the number of indexes that have been applied to an array.
 	dimension int
+	// isEnumerator is set for the type of an enumerator, whose enumeration is entry.
+	isEnumerator bool
 }
 
 // FindType returns the type of entry, which belongs to unit.
 func FindType(unit Unit, entry *dwarf.Entry) Type {
 	aliasTags := []dwarf.Tag{dwarf.TagTypedef, dwarf.TagConstType, dwarf.TagVolatileType, dwarf.TagRestrictType, dwarf.TagAtomicType}
-	reader := unit.NewReader()
 	for range maxTypeDepth {
-		offset, hasType := entry.Val(dwarf.AttrType).(dwarf.Offset)
-		reader.Seek(offset)
-		if entry, _ = reader.Next(); entry == nil || !hasType {
+		if entry = unit.FollowReference(entry, dwarf.AttrType); entry == nil {
 			break
 		} else if !slices.Contains(aliasTags, entry.Tag) {
 			return Type{unit: unit, entry: entry}
@@ -53,15 +55,13 @@ func FindType(unit Unit, entry *dwarf.Entry) Type {
 	return Type{unit: unit, entry: &dwarf.Entry{}}
 }
 
-// getDefinition completes a class that its unit only declares, as compilers do where another unit has its virtual table or constructor.
-func (t Type) getDefinition() Type {
-	if t.entry.Val(dwarf.AttrDeclaration) != nil {
-		if unit, entry := t.unit.FindDefinition(t.entry); entry != nil {
-			return Type{unit: unit, entry: entry}
-		}
-	}
-	return t
+// NewEnumeratorType returns the type of the enumerators of enumeration, which belongs to unit.
+func NewEnumeratorType(unit Unit, enumeration *dwarf.Entry) Type {
+	return Type{unit: unit, entry: enumeration, isEnumerator: true}
 }
+
+// GetDefinition completes a type that its unit only declares, as compilers do where another unit has its virtual table or constructor.
+func (t Type) GetDefinition() (Unit, *dwarf.Entry) { return t.unit.FindDefinition(t.entry) }
 
 func (t Type) listChildren() []*dwarf.Entry { return ListChildren(t.unit, t.entry) }
 
@@ -85,7 +85,7 @@ func ListChildren(unit Unit, parent *dwarf.Entry) (children []*dwarf.Entry) {
 // getTarget returns the type to which a pointer or reference refers, or that of the elements of an array.
 func (t Type) getTarget() Type {
 	if t.entry.Tag == dwarf.TagArrayType && t.dimension+1 < len(t.listChildren()) {
-		return Type{t.unit, t.entry, t.dimension + 1}
+		return Type{unit: t.unit, entry: t.entry, dimension: t.dimension + 1}
 	}
 	return FindType(t.unit, t.entry)
 }
@@ -104,13 +104,14 @@ func (t Type) getSize() int64 {
 	if t.entry.Tag == dwarf.TagPointerType {
 		return elementCount * wordSize
 	}
-	size, _ := t.getDefinition().entry.Val(dwarf.AttrByteSize).(int64)
+	_, definition := t.GetDefinition()
+	size, _ := definition.Val(dwarf.AttrByteSize).(int64)
 	return elementCount * size
 }
 
 func (t Type) getFormat() (format Format, isNumber bool) {
 	if t.entry.Tag == dwarf.TagEnumerationType {
-		t = t.getTarget()
+		t = FindType(t.GetDefinition())
 	}
 	switch encoding, _ := t.entry.Val(dwarf.AttrEncoding).(int64); encoding {
 	case encodingFloat:
@@ -121,43 +122,16 @@ func (t Type) getFormat() (format Format, isNumber bool) {
 	return format, false
 }
 
-// member is a data member of a class.
-type member struct {
-	Type
-	// offset is negative for a member without a fixed byte offset.
-	offset int64
-	// staticName is the name of a static member with that of its class, and otherwise empty.
-	staticName string
-}
-
-// findMember also searches base classes and anonymous members.
-func (t Type) findMember(name string, depth int) (result member, found bool) {
-	getOffset := func(child *dwarf.Entry) int64 {
-		offset, isConstant := cmp.Or(child.Val(dwarf.AttrDataMemberLoc), any(int64(0))).(int64)
-		if !isConstant || child.Val(dwarf.AttrBitSize) != nil {
-			return -1 << 48
-		}
-		return offset
+// isPromotedToInt reports whether arithmetic takes a value of t for an int, although its enumeration is unsigned. That holds for an
+// enumerator in C, and for any value of an unscoped enumeration in C++, if all enumerators fit in an int.
+func (t Type) isPromotedToInt() bool {
+	if t.entry.Tag != dwarf.TagEnumerationType || t.getSize() != int64(intFormat.Size) {
+		return false
 	}
-	t = t.getDefinition()
-	children := t.listChildren()
-	for _, child := range children {
-		if child.Val(dwarf.AttrName) != name {
-			continue
-		}
-		if child.Tag == dwarf.TagVariable || child.Tag == dwarf.TagMember && child.Val(dwarf.AttrDeclaration) != nil {
-			return member{staticName: fmt.Sprint(t.entry.Val(dwarf.AttrName), "::", name)}, true
-		} else if child.Tag == dwarf.TagMember {
-			return member{Type: FindType(t.unit, child), offset: getOffset(child)}, true
-		}
-	}
-	for _, child := range children {
-		if depth < maxTypeDepth && (child.Tag == dwarf.TagInheritance || child.Tag == dwarf.TagMember && child.Val(dwarf.AttrName) == nil) {
-			if result, found = FindType(t.unit, child).findMember(name, depth+1); found {
-				result.offset += getOffset(child)
-				return result, true
-			}
-		}
-	}
-	return result, false
+	unit, enumeration := t.GetDefinition()
+	return (t.isEnumerator || unit.IsCPlusPlus(enumeration)) && enumeration.Val(dwarf.AttrEnumClass) == nil &&
+		!slices.ContainsFunc(ListChildren(unit, enumeration), func(enumerator *dwarf.Entry) bool {
+			value, _ := enumerator.Val(dwarf.AttrConstValue).(int64)
+			return value > math.MaxInt32
+		})
 }

@@ -1,0 +1,46 @@
+package breakpoints_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"allstop/internal/exec/command"
+)
+
+// listLoggedMessages returns the messages of a logpoint at marker in a run of program.
+func listLoggedMessages(t *testing.T, program, file, marker, template string) []string {
+	logpoint := findMarker(t, file, marker)
+	logpoint.LogMessage = template
+	return listMessages(newFixture(t, command.FreezerSignal).collectHits([]string{program}, logpoint)[0], 0)
+}
+
+func TestLogpointHasTheValueOfTheProgram(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ compiler, file, marker, template, expected string }{
+		"unsigned remainder":   {"gcc -g -O2", "values.c", "remainder", "{bucket}", "485"},
+		"enumerator in C":      {"gcc -g", "values.c", "enumerator", "{count < LIMIT} {count < mode}", "1 0"},
+		"enumeration in C++":   {"g++ -g -x c++", "values.c", "enumerator", "{count < LIMIT} {count < mode}", "1 1"},
+		"long chain":           {"gcc -g", "values.c", "enumerator", "{chain" + strings.Repeat(".next", 100) + ".depth}", "7"},
+		"type unit":            {"g++ -g -fdebug-types-section -x c++", "values.c", "enumerator", "{chain.next->depth}", "7"},
+		"discarded constant":   {"gcc -g -O1 -fPIE -pie -fdata-sections -Wl,--gc-sections", "values.c", "enumerator", "{max_depth}", "<error: max_depth is optimized out here>"},
+		"local of a coroutine": {"g++ -g -std=c++20", "coroutine.cc", "loop", "{value}", "10,11"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			program := compileProgram(t, test.compiler+" "+test.file)
+			assert.Equal(t, test.expected, strings.Join(listLoggedMessages(t, program, test.file, test.marker, test.template), ","))
+		})
+	}
+}
+
+func TestNameThatAnotherModuleMayDefineIsAnError(t *testing.T) {
+	t.Parallel()
+	const compiler = "g++ -g -fPIC -fvisibility-inlines-hidden unique.cc "
+	program := compileProgram(t, compiler+compileProgram(t, compiler+"-shared -DLIBRARY"))
+	assert.Equal(t, []string{"0", "<error: a condition cannot read last_id, which a shared library exports, so that the dynamic linker chooses its address>"},
+		listLoggedMessages(t, program, "unique.cc", "static", "{last_id}"))
+	assert.Equal(t, []string{"<error: count may mean ::count, or belong to std::runtime_error, whose names the debug information lacks> 5"},
+		listLoggedMessages(t, program, "unique.cc", "incomplete", "{count} {::count}"))
+}
