@@ -16,4 +16,4 @@ Ids: K13, K16. Tier 2. Status: partly fixed (all but the lost descriptor)
 
 **Narrowed, and wider in scope.** Every command is now traced and has a filter. On x86-64 the tracer completes `write` and `writev`. `send`, `sendmsg`, `MSG_WAITALL`, 32-bit programs and commands with breakpoints keep their short counts, and a program's own filter can miss calls: see [the review](../review-of-watched-commands.md).
 
-**Writes are complete now,** also under breakpoints, across stops, and for `send` and `sendmsg`: see [interrupted-writes](../interrupted-writes.md). `MSG_WAITALL` and 32-bit programs keep their short counts.
+**Writes are complete now,** also under breakpoints, across stops, and for `send` and `sendmsg`: see [interrupted-writes](../interrupted-writes.md). So are `MSG_WAITALL`, the other calls with a partial count, and those of 32-bit programs: `TestStopsAndYieldsShortenNoTransfer`. The limits on `strace --seccomp-bpf`, strict seccomp, ARM64 and early pids remain.

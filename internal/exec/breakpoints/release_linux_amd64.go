@@ -41,7 +41,7 @@ func (f *Follower) AttachThreads(step *Step) {
 		if f.setStep(step); f.isAttached || f.getVersion() == nil {
 			for tid, t := range f.threads {
 				if t.process != nil {
-					_ = unix.PtraceInterrupt(tid) // The thread may have been killed.
+					tracer.InterruptTracedThread(tid) // The thread may have been killed.
 				}
 			}
 			return
@@ -127,23 +127,23 @@ func (f *Follower) handleSystemCall(t *thread) {
 func (f *Follower) releaseProcess(p *process) {
 	if p != nil && !p.isReleased {
 		p.isReleased, p.isOutdated, f.hasReleasedProcess = true, true, true
-		interruptThreads(p.pid, 0)
+		f.interruptThreads(p.pid, 0)
 	}
 }
 
 // awaitsRelease reports whether t must wait until other threads have been detached. A watch detaches them itself, at the call of ptrace.
 func (f *Follower) awaitsRelease(t *thread) bool {
-	if t.awaitedPID != 0 && (f.config.WatchOptions != 0 || !interruptThreads(t.awaitedPID, t.tid)) {
+	if t.awaitedPID != 0 && (f.config.WatchOptions != 0 || !f.interruptThreads(t.awaitedPID, t.tid)) {
 		t.awaitedPID = 0
 	}
 	return t.awaitedPID != 0
 }
 
 // interruptThreads requests a stop of the traced threads of process pid other than skippedTID, and reports whether there are any.
-func interruptThreads(pid, skippedTID int) (isAnyTraced bool) {
+func (f *Follower) interruptThreads(pid, skippedTID int) (isAnyTraced bool) {
 	tids, _ := kernel.ListThreadIDs(pid) // The process may have been killed.
 	for _, tid := range tids {
-		isAnyTraced = tid != skippedTID && unix.PtraceInterrupt(tid) == nil || isAnyTraced
+		isAnyTraced = tid != skippedTID && f.config.Tracer.InterruptTracedThread(tid) || isAnyTraced
 	}
 	return isAnyTraced
 }

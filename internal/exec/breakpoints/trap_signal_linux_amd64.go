@@ -178,7 +178,7 @@ func (f *Follower) stopOtherThreads(t *thread) (areStopped bool) {
 			continue
 		}
 		if other.isRunning {
-			_ = unix.PtraceInterrupt(other.tid) // The thread may have been killed.
+			f.config.Tracer.InterruptTracedThread(other.tid) // The thread may have been killed.
 		}
 		areStopped = areStopped && !other.isRunning && !other.hasUnreportedTrap()
 	}

@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"os"
 	"slices"
 	"time"
@@ -63,7 +64,7 @@ func isRunnable(tid int) bool {
 // thawProcesses first gives each traced thread a ptrace stop, at which the tracer resumes the call that the freeze has interrupted.
 func (f *cgroupFreezer) thawProcesses(t *tracing.Tracer) error {
 	if tids, err := kernel.ReadIntegers(f.cgroup.GetFilePath("cgroup.threads")); err == nil && f.isRequested {
-		t.InterruptTracedThreads(tids)
+		t.PrepareThaw(tids)
 	}
 	f.isRequested = false
 	return f.cgroup.WriteFile("cgroup.freeze", "0")
@@ -82,6 +83,8 @@ type signalFreezer struct {
 	// themselves. Unlike a pid, an os.Process cannot be reused during a long freeze.
 	signalled     []*os.Process
 	signalledPIDs map[int]bool
+	// wokenTIDs has the threads that a signal of the freezer has woken. Those of signalled are added at the thaw.
+	wokenTIDs map[int]bool
 	// heldTIDs are the threads of signalled, once the freeze is confirmed.
 	heldTIDs []int
 }
@@ -185,6 +188,7 @@ func (f *signalFreezer) signalThread(thread kernel.ThreadStatus, allThreads []ke
 		// until its tracer continues it, and debuggers forward SIGURG and SIGWINCH without a message.
 		for _, signal := range []unix.Signal{unix.SIGURG, unix.SIGWINCH} {
 			if !kernel.HasSignal(status, "SigBlk:", signal) && !kernel.HasSignal(status, "SigCgt:", signal) {
+				f.wokenTIDs[thread.TID] = true
 				return kernel.SendThreadSignal(thread, signal)
 			}
 		}
@@ -202,6 +206,15 @@ func (f *signalFreezer) signalThread(thread kernel.ThreadStatus, allThreads []ke
 
 // thawProcesses continues children first, so that a parent with job control does not find them stopped.
 func (f *signalFreezer) thawProcesses(t *tracing.Tracer) error {
+	for pid := range f.signalledPIDs {
+		tids, _ := kernel.ListThreadIDs(pid) // The process may have exited.
+		for _, tid := range tids {
+			f.wokenTIDs[tid] = true
+		}
+	}
+	if len(f.wokenTIDs) > 0 {
+		t.PrepareThaw(slices.Collect(maps.Keys(f.wokenTIDs)))
+	}
 	// LeakSanitizer needs its process to be untraced from the moment that it runs again.
 	if len(f.heldTIDs) > 0 {
 		<-t.DetachStoppedThreads(f.heldTIDs)
@@ -215,5 +228,6 @@ func (f *signalFreezer) thawProcesses(t *tracing.Tracer) error {
 	}
 	f.signalled, f.heldTIDs, f.batchDone = nil, nil, nil
 	clear(f.signalledPIDs)
+	clear(f.wokenTIDs)
 	return failure
 }

@@ -21,13 +21,13 @@ func TestFreezerDoesNotSignalAThreadThatExitedAfterItsListing(t *testing.T) {
 		letter, _ := kernel.ReadStateLetter(thread.GetPath())
 		return letter == 'Z'
 	})
-	tracer := tracing.NewTracer(thread.PID)
+	tracer := tracing.NewTracer(thread.PID, func(int) {})
 	defer tracer.Close()
 	<-tracer.InterruptThreads([]int{thread.TID}, nil)
 	require.Equal(t, map[int]bool{thread.TID: false}, tracer.GetInterruptResults())
 
 	for _, earlierResults := range []map[int]bool{{}, {thread.TID: true}} {
-		f := &signalFreezer{signalledPIDs: map[int]bool{}}
+		f := &signalFreezer{signalledPIDs: map[int]bool{}, wokenTIDs: map[int]bool{}}
 		_, _, err := f.stopThreads(tracer, []kernel.ThreadStatus{thread}, earlierResults)
 		require.NoError(t, err)
 		require.Empty(t, f.signalledPIDs)

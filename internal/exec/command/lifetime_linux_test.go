@@ -157,7 +157,7 @@ func TestFrozenCommandDoesNotContinueWhenAgentDies(t *testing.T) {
 		}
 	}
 	// The kernel would undo a SIGSTOP once the supervisor's process group is orphaned.
-	holder := tracing.NewTracer(agent.Process.Pid)
+	holder := tracing.NewTracer(agent.Process.Pid, func(int) {})
 	holder.HoldStops()
 	defer holder.Close()
 	waitUntil(t, "the stop of the supervisor", func() bool {

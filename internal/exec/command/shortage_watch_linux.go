@@ -184,7 +184,7 @@ func (s *shortageWatch) traceSystemCalls(tid int) (isInterrupted bool) {
 			watch := s.watch
 			s.tracer.SetWatch(&watch)
 			for other := range s.liveTIDs {
-				_ = unix.PtraceInterrupt(other) // It may have been killed, or have another tracer.
+				s.tracer.InterruptTracedThread(other) // It may have been killed, or have another tracer.
 			}
 		}
 		isInterrupted = unix.PtraceInterrupt(tid) == nil

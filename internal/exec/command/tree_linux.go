@@ -102,7 +102,9 @@ func (t *supervisedTree) openStreams(process Process, request *supervisor.Prepar
 
 func (t *supervisedTree) acquireSupervisor() (err error) {
 	if t.supervisor, err = t.platform.acquireSupervisor(); err == nil {
-		t.tracer = tracing.NewTracer(t.supervisor.process.Process.Pid)
+		t.tracer = tracing.NewTracer(t.supervisor.process.Process.Pid, func(tid int) {
+			intercept.NewServer(intercept.Config{}).UndoInterruption(tid, func() bool { return true })
+		})
 	}
 	return err
 }
@@ -266,6 +268,7 @@ func (t *supervisedTree) receiveReplies(started chan<- error) {
 		reply.Exit.IsKilledOnRequest = true
 	}
 	reply.Exit.HasUncheckedWrites = t.shortages.checkEnd()
+	reply.Exit.MayHaveShortTransfer = t.tracer.MayHaveShortenedTransfer()
 	t.exit <- reply.Exit
 }
 

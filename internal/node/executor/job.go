@@ -216,6 +216,9 @@ func (e *Executor) executeInSlot(ctx context.Context, job *Job) (result *pb.Comm
 		if err = cmp.Or(session.EndTransfers(), err); process.GetExit().HasUncheckedWrites {
 			session.RecordUncheckedWrites()
 		}
+		if process.GetExit().MayHaveShortTransfer {
+			session.RecordShortTransfer()
+		}
 	}
 	if err == nil {
 		err = process.MoveCoreFiles(job.Request.Outputs)

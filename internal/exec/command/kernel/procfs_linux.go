@@ -186,10 +186,14 @@ func ParseInnermostID(status []byte) int {
 
 // HasSignal reports whether signal is in the signal set on the line of status that begins with name.
 func HasSignal(status []byte, name string, signal unix.Signal) bool {
-	var set uint64
+	return ParseSignalSet(status, name)>>(signal-1)&1 != 0
+}
+
+// ParseSignalSet returns the signal set on the line of status that begins with name.
+func ParseSignalSet(status []byte, name string) (set uint64) {
 	_, rest, _ := bytes.Cut(status, []byte("\n"+name))
 	_, _ = fmt.Sscanf(string(rest), "%x", &set)
-	return set>>(signal-1)&1 != 0
+	return set
 }
 
 func isWaitingForVfork(path string) bool {

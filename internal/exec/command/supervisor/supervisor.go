@@ -33,6 +33,8 @@ type Exit struct {
 	HasOutgrownVolume bool
 	// HasUncheckedWrites is set if the command could write to a disk while it traced one of its own threads, which the agent then cannot.
 	HasUncheckedWrites bool
+	// MayHaveShortTransfer is set if a freeze or the tracer may have left a system call of the command with a partial count.
+	MayHaveShortTransfer bool
 	// IsSupervisorLost is set if the command was killed because its supervisor ended.
 	IsSupervisorLost bool
 	// HasLeftProcesses is set if processes have outlived a first process that no signal has ended. Only those of an in-place command keep running.

@@ -83,9 +83,11 @@ func (t *Tracer) resumeThreadLocked(stop Stop) bool {
 		return true
 	case stop.IsGroupStop():
 		request = unix.PTRACE_LISTEN
+	case t.transfers.beginContinuation(stop, t.follower, resumption != ResumeOneInstruction && t.follower.IsFollowing(stop.TID)):
+		request = unix.PTRACE_SYSCALL
 	case resumption == ResumeOneInstruction:
 		request = unix.PTRACE_SINGLESTEP
-	case t.follower.IsFollowing(stop.TID) && t.writes.beginContinuation(stop, t.follower), resumption == ResumeUntilSystemCall, t.watch.stopsAtSystemCalls(stop.TID):
+	case resumption == ResumeUntilSystemCall, t.watch.stopsAtSystemCalls(stop.TID):
 		request = unix.PTRACE_SYSCALL
 	}
 	_ = CallPtrace(request, stop.TID, stop.getSignalToDeliver()) // This fails if the thread has been killed.

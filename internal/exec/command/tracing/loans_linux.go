@@ -12,7 +12,7 @@ import (
 // LendThread detaches tid at its next stop, and keeps borrowerTID in its present stop until then. If both are the same
 // thread, the loan is permanent. It may be called only from Watch.HandleEvent.
 func (t *Tracer) LendThread(tid, borrowerTID int) {
-	if unix.PtraceInterrupt(tid) == nil {
+	if t.InterruptTracedThread(tid) {
 		t.detachingTIDs[tid], t.borrowers[tid] = true, borrowerTID
 	}
 }
@@ -36,7 +36,7 @@ func (t *Tracer) AdoptThread(tid int) {
 		return
 	}
 	if t.follower.ExcludeThread(tid); t.watch.StopsAtSystemCalls || t.watch.FollowsSystemCalls != nil {
-		_ = unix.PtraceInterrupt(tid) // Only the end of a stop can ask for system calls. The thread may have been killed.
+		t.InterruptTracedThread(tid) // Only the end of a stop can ask for system calls. The thread may have been killed.
 	}
 }
 

@@ -27,7 +27,7 @@ const traceStopTimeout = 2 * time.Second
 func ReadRegisters(t *Tracer, threads []kernel.ThreadStatus, killed <-chan struct{}) map[int]backtrace.Thread {
 	registers := map[int]backtrace.Thread{}
 	tryReadRegisters := func(thread kernel.ThreadStatus) bool {
-		if !t.suspendWrite(thread.TID) {
+		if !t.suspendTransfer(thread.TID) {
 			return false
 		}
 		general := readRegisterSet(thread.TID, elf.NT_PRSTATUS)
@@ -61,15 +61,15 @@ func ReadRegisters(t *Tracer, threads []kernel.ThreadStatus, killed <-chan struc
 	return registers
 }
 
-// suspendWrite reports whether tid has its own registers. It gets them back at the first stop in the continuation of a write.
-func (t *Tracer) suspendWrite(tid int) bool {
+// suspendTransfer reports whether tid has its own registers. It gets them back at the first stop in the continuation of a transfer.
+func (t *Tracer) suspendTransfer(tid int) bool {
 	var status unix.WaitStatus
-	if t.writes.isContinuing(tid) {
+	if t.transfers.isContinuing(tid) {
 		if stoppedTID, _ := unix.Wait4(tid, &status, unix.WNOHANG|unix.WALL, nil); stoppedTID == tid {
 			t.recordEvent(Stop{tid, status})
 		}
 	}
-	return !t.writes.isContinuing(tid)
+	return !t.transfers.isContinuing(tid)
 }
 
 // readRegisterSet returns nil unless the calling thread holds tid in a ptrace stop.

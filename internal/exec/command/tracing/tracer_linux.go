@@ -49,9 +49,13 @@ type Tracer struct {
 	borrowers map[int]int
 	// isHoldingExits is set while a Watch holds a process that has begun to exit.
 	isHoldingExits bool
-	// Only the tracer's thread uses follower and writes.
-	follower Follower
-	writes   writeContinuations
+	// transferringTIDs holds the threads that are detached, despite a watch, once they have completed a transfer.
+	transferringTIDs map[int]bool
+	// Only the tracer's thread uses follower and transfers.
+	follower  Follower
+	transfers *transferContinuations
+	// undoInterruption is as in NewTracer.
+	undoInterruption func(tid int)
 }
 
 // Watch keeps the threads of a command traced between their stops.
@@ -99,11 +103,12 @@ type Stop struct {
 func (s Stop) GetEvent() int { return int(s.Status >> 16) }
 
 // NewTracer returns a tracer for the descendants of supervisorPID. The caller must close it.
-func NewTracer(supervisorPID int) *Tracer {
+// undoInterruption runs on the tracer's thread, when a thread without a watch leaves the stop of a freeze.
+func NewTracer(supervisorPID int, undoInterruption func(tid int)) *Tracer {
 	return &Tracer{
 		SupervisorPID: supervisorPID, follower: absentFollower{},
 		hasOperations: wakeup.NewSignal(), interruptResults: map[int]bool{}, detachingTIDs: map[int]bool{}, exitingTIDs: map[int]bool{},
-		borrowers: map[int]int{},
+		borrowers: map[int]int{}, transferringTIDs: map[int]bool{}, transfers: newTransferContinuations(), undoInterruption: undoInterruption,
 	}
 }
 
@@ -205,7 +210,7 @@ func (t *Tracer) recordEvent(stop Stop) {
 	defer t.mutex.Unlock()
 	t.stops = slices.DeleteFunc(t.stops, func(earlier Stop) bool { return earlier.TID == stop.TID })
 	delete(t.exitingTIDs, stop.TID)
-	if t.writes.handleStop(stop, t.holdCount == 0 && !t.detachingTIDs[stop.TID]) {
+	if t.transfers.handleStop(stop, t.holdCount == 0 && !t.detachingTIDs[stop.TID]) {
 		_ = CallPtrace(unix.PTRACE_SYSCALL, stop.TID, 0) // This fails if the thread has been killed.
 		return
 	}
@@ -215,6 +220,7 @@ func (t *Tracer) recordEvent(stop Stop) {
 	case !stop.Status.Stopped():
 		t.follower.ForgetThread(stop.TID)
 		delete(t.detachingTIDs, stop.TID)
+		delete(t.transferringTIDs, stop.TID)
 	case stop.GetEvent() == unix.PTRACE_EVENT_EXIT:
 		if delete(t.detachingTIDs, stop.TID); t.isHoldingExits {
 			t.stops = append(t.stops, stop)
@@ -273,20 +279,25 @@ func (t *Tracer) endStops() {
 // receives its pending signal, or stays in its group stop.
 func (t *Tracer) endStopLocked(stop Stop) {
 	request := unix.PTRACE_CONT
-	staysTraced := t.watch != nil && stop.TID != t.watch.LauncherTID && !t.detachingTIDs[stop.TID]
-	if staysTraced && t.writes.beginContinuation(stop, t.follower) || t.watch.stopsAtSystemCalls(stop.TID) {
+	isGroupStop, isLauncher := stop.IsGroupStop(), t.watch != nil && stop.TID == t.watch.LauncherTID
+	if t.watch == nil && stop.GetEvent() == unix.PTRACE_EVENT_STOP && !isGroupStop {
+		t.undoInterruption(stop.TID)
+	}
+	if t.watch.stopsAtSystemCalls(stop.TID) {
 		request = unix.PTRACE_SYSCALL
 	}
-	isGroupStop := stop.IsGroupStop()
 	switch {
-	case isGroupStop && t.watch != nil && t.watch.KeepsStoppedProcesses && !t.detachingTIDs[stop.TID]:
+	case !isLauncher && t.transfers.beginContinuation(stop, t.follower, !t.detachingTIDs[stop.TID]):
+		request = unix.PTRACE_SYSCALL
+	case isGroupStop && (t.watch != nil && t.watch.KeepsStoppedProcesses || t.transferringTIDs[stop.TID]) && !t.detachingTIDs[stop.TID]:
 		request = unix.PTRACE_LISTEN
 	// Without KeepsStoppedProcesses, a process in a group stop is detached, because
 	// /proc would otherwise show its state as "t" instead of "T".
-	case isGroupStop, t.watch == nil, t.detachingTIDs[stop.TID]:
+	case isGroupStop, t.watch == nil, t.detachingTIDs[stop.TID], t.transferringTIDs[stop.TID]:
 		request = unix.PTRACE_DETACH
 		t.follower.ForgetThread(stop.TID)
 		delete(t.detachingTIDs, stop.TID)
+		delete(t.transferringTIDs, stop.TID)
 	}
 	_ = CallPtrace(request, stop.TID, stop.getSignalToDeliver()) // This fails if the thread has been killed.
 }
@@ -309,15 +320,6 @@ func (t *Tracer) ReleaseStops() <-chan struct{} {
 	return t.submitOperationLocked(t.endStops)
 }
 
-// InterruptTracedThreads requests a ptrace stop of those of tids that t traces, and waits until it has.
-func (t *Tracer) InterruptTracedThreads(tids []int) {
-	<-t.SubmitOperation(func() {
-		for _, tid := range tids {
-			_ = unix.PtraceInterrupt(tid) // This fails for any other thread.
-		}
-	})
-}
-
 // InterruptThreads requests a ptrace stop of each of tids. The caller must repeat it for a thread that is still
 // running, because execve can give that tid to an untraced thread. If isExcluded is not nil, a thread that has
 // been lent, or for which it returns true, is not seized, and is recorded as untraceable.
@@ -326,8 +328,9 @@ func (t *Tracer) InterruptThreads(tids []int, isExcluded func(tid int) bool) (do
 	defer t.mutex.Unlock()
 	interruptResults := t.interruptResults
 	return t.submitOperationLocked(func() {
+		t.transfers.recordFreeze()
 		for _, tid := range tids {
-			isInterrupted, exists := unix.PtraceInterrupt(tid) == nil, true
+			isInterrupted, exists := t.InterruptTracedThread(tid), true
 			// The borrower of a thread may be about to attach. Only this thread writes borrowers.
 			if !isInterrupted && (isExcluded == nil || t.exitingTIDs[tid] || t.borrowers[tid] == 0 && !isExcluded(tid)) {
 				isInterrupted, exists = t.interruptThread(tid)
@@ -344,14 +347,14 @@ func (t *Tracer) InterruptThreads(tids []int, isExcluded func(tid int) bool) (do
 // interruptThread calls PTRACE_SEIZE only if tid is not traced yet, because that call
 // waits for an execve, which may itself wait for the tracer.
 func (t *Tracer) interruptThread(tid int) (isInterrupted, exists bool) {
-	if isInterrupted = unix.PtraceInterrupt(tid) == nil; isInterrupted || t.exitingTIDs[tid] {
+	if isInterrupted = t.InterruptTracedThread(tid); isInterrupted || t.exitingTIDs[tid] {
 		return isInterrupted, isInterrupted
 	}
-	seizeErr := CallPtrace(unix.PTRACE_SEIZE, tid, unix.PTRACE_O_EXITKILL)
+	seizeErr := CallPtrace(unix.PTRACE_SEIZE, tid, seizeOptions)
 	if seizeErr == nil {
 		t.follower.ExcludeThread(tid)
 	}
-	isInterrupted = unix.PtraceInterrupt(tid) == nil
+	isInterrupted = t.InterruptTracedThread(tid)
 	return isInterrupted, isInterrupted || !errors.Is(seizeErr, unix.ESRCH)
 }
 
@@ -371,13 +374,18 @@ func (t *Tracer) SetWatch(w *Watch) {
 }
 
 // DetachStoppedThreads detaches tids even while the stops are held. They must
-// have received SIGSTOP, so that they stay in a group stop.
+// have received SIGSTOP, so that they stay in a group stop. A thread with a short transfer completes that first.
 func (t *Tracer) DetachStoppedThreads(tids []int) (done <-chan struct{}) {
 	return t.SubmitOperation(func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		for _, tid := range tids {
-			if !t.follower.IsFollowing(tid) && !t.writes.isContinuing(tid) && CallPtrace(unix.PTRACE_DETACH, tid, 0) == nil {
+			switch {
+			case t.follower.IsFollowing(tid):
+			case t.transfers.isContinuing(tid), t.transfers.mayBeShort(tid) && t.InterruptTracedThread(tid):
+				t.transferringTIDs[tid] = true
+			case CallPtrace(unix.PTRACE_DETACH, tid, 0) == nil:
+				delete(t.transferringTIDs, tid)
 				t.stops = slices.DeleteFunc(t.stops, func(stop Stop) bool { return stop.TID == tid })
 			}
 		}
@@ -394,7 +402,7 @@ func (t *Tracer) DetachThreads(isSelected func(tid int) bool) {
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
 			for _, thread := range threads {
-				if isSelected(thread.TID) && unix.PtraceInterrupt(thread.TID) == nil {
+				if isSelected(thread.TID) && t.InterruptTracedThread(thread.TID) {
 					t.detachingTIDs[thread.TID] = true
 					isTraced = isTraced || thread.State != kernel.StateInVfork && thread.State != kernel.StateExited
 				}

@@ -15,12 +15,11 @@ func TestRestartedWriteIsNotShort(t *testing.T) {
 	defer reader.Close()
 	defer writer.Close()
 	const callEnd = 0x401002
-	registers := unix.PtraceRegs{Cs: nativeCodeSegment, Orig_rax: unix.SYS_WRITE, Rax: 1, Rdi: uint64(writer.Fd()), Rsi: 0x500000, Rdx: 8190, Rcx: callEnd, Rip: callEnd}
-	next, isShort := planRest(os.Getpid(), registers)
-	require.True(t, isShort)
-	require.Equal(t, []uint64{0x500001, 8189}, []uint64{next.Rsi, next.Rdx})
+	registers := unix.PtraceRegs{Orig_rax: unix.SYS_WRITE, Rax: 1, Rdi: uint64(writer.Fd()), Rsi: 0x500000, Rdx: 8190, Rcx: callEnd, Rip: callEnd}
+	plan := planContinuation(os.Getpid(), &registers)
+	require.Equal(t, transferShort, plan.state)
+	require.Equal(t, []uint64{0x500001, 8189}, plan.call.arguments[1:3])
 
 	registers.Rip -= systemCallInstructionSize
-	_, isShort = planRest(os.Getpid(), registers)
-	require.False(t, isShort)
+	require.Equal(t, transferEnded, planContinuation(os.Getpid(), &registers).state)
 }

@@ -1,0 +1,44 @@
+package tracing
+
+import "golang.org/x/sys/unix"
+
+// seizeOptions are those of a thread that is traced only in order to stop it, or to complete its transfer.
+const seizeOptions = unix.PTRACE_O_EXITKILL | unix.PTRACE_O_TRACESYSGOOD
+
+// InterruptTracedThread requests a ptrace stop of tid, and returns false unless t traces it. A transfer that this shortens
+// is completed when the thread is resumed. It must run on the tracer's thread.
+func (t *Tracer) InterruptTracedThread(tid int) bool {
+	isTraced := unix.PtraceInterrupt(tid) == nil
+	if isTraced {
+		t.transfers.recordInterruption(tid)
+	}
+	return isTraced
+}
+
+// PrepareThaw precedes the end of a freeze that has woken tids without a ptrace stop. It gives each of them a stop, at which
+// the tracer resumes the interrupted call. An untraced thread gets one only if it may be in a transfer, and is detached after that.
+func (t *Tracer) PrepareThaw(tids []int) {
+	<-t.SubmitOperation(func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.transfers.recordFreeze()
+		for _, tid := range tids {
+			if t.InterruptTracedThread(tid) || t.exitingTIDs[tid] || !t.transfers.mayBeShort(tid) {
+				continue
+			}
+			// Another borrower may be about to attach.
+			isInterrupted, exists := false, true
+			if borrower := t.borrowers[tid]; borrower == 0 || borrower == tid {
+				isInterrupted, exists = t.interruptThread(tid)
+			}
+			if isInterrupted {
+				t.transferringTIDs[tid] = true
+			} else if exists {
+				t.transfers.isUncertain.Store(true)
+			}
+		}
+	})
+}
+
+// MayHaveShortenedTransfer reports whether a freeze or the tracer may have left a system call of the command with a partial count.
+func (t *Tracer) MayHaveShortenedTransfer() bool { return t.transfers.isUncertain.Load() }
