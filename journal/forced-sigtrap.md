@@ -20,8 +20,11 @@ blocked changed the program. A blocked `SIGTRAP` that was already pending also h
 Entering a handler changes the mask too. There, and at the entry of such a call, `PTRACE_INTERRUPT` gives one more stop before user code, at which the kernel tells the mask.
 The action is read and restored by a call of `rt_sigaction` that the thread makes in the vDSO. Only a process that handles or ignores `SIGTRAP` needs that.
 
-The action is shared, so its restoration, a delivery of the program's own `SIGTRAP`, and the calls that read or inherit it run while the other threads are stopped.
-Restoring `SIG_IGN` would otherwise discard another thread's pending trap.
+The action is shared, so a delivery of the program's own `SIGTRAP`, and the calls that read or inherit it, run while the other threads are stopped.
+So does the restoration of `SIG_IGN`, which would otherwise discard another thread's pending trap. At first every restoration did, which made the creation of threads quadratic.
+
+A handled signal cost five stops, which starved a program with a 4 kHz timer. It now costs [two or three](bugs/breakpoint-starves-timer-program.md). Dropping or delaying ticks would guarantee progress, but
+the tracer cannot tell a periodic timer from one that its handler sets again, and a delayed `SIGALRM` can arrive after its handler is gone. Neither was built.
 
 ## Wrong guesses
 

@@ -1,7 +1,6 @@
 package backtrace
 
 import (
-	"bytes"
 	"debug/dwarf"
 	"debug/elf"
 	"fmt"
@@ -16,8 +15,8 @@ func (s *siteSearch) addImplementations(resolver elf.Sym64) {
 	s.Sites = slices.DeleteFunc(s.Sites, func(site Site) bool { return site.Address-resolver.Value < resolver.Size })
 	section, choiceAddress, hasImplementation := s.module.Sections[resolver.Shndx], s.module.findChoiceAddress(resolver.Value), false
 	code := s.module.content[resolver.Value-section.Addr+section.Offset:][:resolver.Size]
-	for code = bytes.TrimPrefix(code, []byte(BranchTargetCode)); len(code) > 0; {
-		decoded, err := x86asm.Decode(code, 64)
+	for len(code) > 0 {
+		decoded, _, err := DecodeInstruction(code)
 		if err != nil {
 			break
 		}

@@ -2,6 +2,7 @@ package backtrace
 
 import (
 	"bytes"
+	"cmp"
 	"debug/dwarf"
 	"debug/elf"
 	"slices"
@@ -9,12 +10,8 @@ import (
 	"golang.org/x/arch/x86/x86asm"
 )
 
-const (
-	// SystemCallCode is the amd64 instruction syscall.
-	SystemCallCode = "\x0f\x05"
-	// BranchTargetCode is endbr64, which package x86asm lacks.
-	BranchTargetCode = "\xf3\x0f\x1e\xfa"
-)
+// SystemCallCode is the amd64 instruction syscall.
+const SystemCallCode = "\x0f\x05"
 
 // addSystemCalls adds each syscall instruction that may make one of the calls of the query.
 // Only call frame information shows where instructions begin, so code without it has no sites.
@@ -30,11 +27,14 @@ func (s *siteSearch) addSystemCalls() {
 				break
 			}
 			offset += uint64(distance) + 1
-			function := s.module.findFrameEntry(segment.Vaddr + offset)
+			// The C library ends the information of clone directly before its call.
+			function := cmp.Or(s.module.findFrameEntry(segment.Vaddr+offset), s.module.findFrameEntry(segment.Vaddr+offset-2))
 			if function == nil || function.Begin() < segment.Vaddr || function.End() > segment.Vaddr+segment.Filesz {
 				continue
 			}
-			offset = function.End() - segment.Vaddr
+			if offset = function.End() - segment.Vaddr; bytes.HasPrefix(code[offset:], []byte(SystemCallCode)) {
+				offset += uint64(len(SystemCallCode))
+			}
 			graph := decodeFlowGraph(code[function.Begin()-segment.Vaddr : offset])
 			for index, instruction := range graph {
 				if instruction.operation == x86asm.SYSCALL && graph.mayHoldNumber(s.query.SystemCalls, index, x86asm.RAX, map[[2]int]bool{}) {
@@ -60,11 +60,8 @@ type flowNode struct {
 func decodeFlowGraph(code []byte) (graph flowGraph) {
 	hasSystemCall := false
 	for offset := 0; offset < len(code); offset = graph[len(graph)-1].end {
-		decoded := x86asm.Inst{Op: x86asm.NOP, Len: len(BranchTargetCode)}
-		if !bytes.HasPrefix(code[offset:], []byte(BranchTargetCode)) {
-			decoded, _ = x86asm.Decode(code[offset:], 64) // After an error, Op is 0.
-		}
-		if decoded.Op == 0 {
+		decoded, _, err := DecodeInstruction(code[offset:])
+		if err != nil {
 			return nil
 		}
 		hasSystemCall = hasSystemCall || decoded.Op == x86asm.SYSCALL
@@ -106,6 +103,7 @@ func (g flowGraph) mayHoldNumber(numbers []uint64, index int, register x86asm.Re
 		node, mayHold := g[predecessor], true
 		constant, isConstant := node.source.(x86asm.Imm)
 		switch isWritten := widenRegister(node.destination) == register && node.operation != x86asm.CMP && node.operation != x86asm.TEST; {
+		case node.operation == 0: // An unknown instruction may write any register.
 		case register == x86asm.RAX && (node.operation == x86asm.CALL || node.operation == x86asm.SYSCALL):
 		case !isWritten:
 			mayHold = g.mayHoldNumber(numbers, predecessor, register, isVisited)

@@ -38,6 +38,9 @@ for action in ["run"] + %s:
     print("STOP %%s: line %%d, inlined %%d, address %%#x, checksum %%d" %% (action, line, inlined_count, frame.pc(), gdb.parse_and_eval("checksum")))
 `
 
+// hardeningFlags are those that Ubuntu and Fedora enable.
+const hardeningFlags = "-fcf-protection -fstack-protector-strong -fstack-clash-protection -Wl,-z,now"
+
 var stepKindsByAction = map[string]pb.StepKind{"next": stepOver, "step": stepIn, "finish": stepOut}
 
 // forEachProgram calls compare with generated programs for each of compilers.
@@ -80,7 +83,7 @@ func runGDB(t *testing.T, program, script string) (stops []string) {
 
 func TestStopsAndStepsEqualThoseOfGDB(t *testing.T) {
 	t.Parallel()
-	forEachProgram(t, []string{"g++ -g", "clang++ -gdwarf-4", "g++ -g -Og"}, compareSteps)
+	forEachProgram(t, []string{"g++ -g", "clang++ -gdwarf-4", "g++ -g -Og", "g++ -g " + hardeningFlags, "clang++ -gdwarf-4 " + hardeningFlags}, compareSteps)
 }
 
 func TestStepsInOptimizedCodeEqualThoseOfGDB(t *testing.T) {

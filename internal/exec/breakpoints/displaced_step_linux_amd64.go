@@ -37,7 +37,11 @@ func (f *Follower) beginStep(t *thread) tracing.Resumption {
 	if unix.PtraceGetRegs(t.tid, &registers) != nil || !transferValue(unix.PTRACE_GETSIGMASK, t.tid, &step.signalMask) {
 		return tracing.ResumeTraced
 	}
-	_ = p.writeMemory(p.stepAddress, append(slices.Clip(step.instruction.code), trapOpcode))
+	if !checkWrite(p.version, p.writeMemory(p.stepAddress, append(slices.Clip(step.instruction.code), trapOpcode))) {
+		// The thread stops again at once, and then removes the traps.
+		f.releaseProcess(p)
+		return tracing.ResumeTraced
+	}
 	base := step.instruction.selectBaseRegister(&registers)
 	step.baseValue, *base, registers.Rip = *base, t.passedTrap+uint64(len(step.instruction.code)), p.stepAddress
 	_ = unix.PtraceSetRegs(t.tid, &registers)
@@ -77,7 +81,7 @@ func (f *Follower) RestoreRegisters(tid int) {
 	}
 	if distance != 0 {
 		if step.instruction.isCall {
-			_ = t.process.writeMemory(registers.Rsp, binary.LittleEndian.AppendUint64(nil, t.passedTrap+size))
+			checkWrite(t.process.version, t.process.writeMemory(registers.Rsp, binary.LittleEndian.AppendUint64(nil, t.passedTrap+size)))
 		}
 		t.passedTrap = 0
 	}

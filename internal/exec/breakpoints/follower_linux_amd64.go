@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -62,6 +63,8 @@ type thread struct {
 	// isRunning is unset in a stop. isInterrupted is set in one after which the thread gets no signal, and isInExecution if that is within execve.
 	isRunning, isInterrupted, isInExecution bool
 	trapSignal                              threadSignalState
+	// hasPendingTrap is the function of that name, which it calls at most once in each stop.
+	hasPendingTrap func() bool
 	// passedTrap is the address of the thread if it has dealt with the trap there, and must now execute the original instruction. Otherwise it is 0.
 	passedTrap uint64
 	slotPass   slotPass
@@ -123,10 +126,12 @@ func (f *Follower) getThread(tid int) *thread {
 	if f.threads[tid] == nil {
 		pid := int(kernel.ParseField(kernel.ReadThreadStatus(tid), "Tgid:"))
 		if f.processes[pid] == nil {
-			f.processes[pid] = &process{pid: pid, isOutdated: true, trapSignal: processSignalState{waiters: map[*thread]bool{}}}
+			f.processes[pid] = &process{pid: pid, isOutdated: true, stop: newProcessStop(), trapSignal: processSignalState{waiters: map[*thread]bool{}}}
 		}
 		f.threads[tid] = &thread{tid: tid, process: f.processes[pid], isRunning: true}
+		f.threads[tid].forgetPendingTrap()
 		f.processes[pid].threadCount++
+		f.processes[pid].stop.recordResumption(f.threads[tid])
 	}
 	return f.threads[tid]
 }
@@ -157,6 +162,7 @@ func (f *Follower) removeThread(tid int) {
 		f.step = nil
 	}
 	t.process.trapSignal.forgetThread(t)
+	t.process.stop.forgetThread(t)
 	f.forgetSteppingThread(t, "has ended")
 	if t.process.threadCount--; t.process.threadCount == 0 {
 		t.process.memory.Close()
@@ -187,6 +193,7 @@ func (f *Follower) HandleStop(stop tracing.Stop) (isConsumed bool) {
 		return false
 	}
 	f.RestoreRegisters(t.tid)
+	t.forgetPendingTrap()
 	if t.recordStop(stop); t.recordSignalState(stop) {
 		return true
 	}
@@ -229,6 +236,10 @@ func (f *Follower) handleExecution(pid int) {
 	f.launcherTID = 0
 }
 
+func (t *thread) forgetPendingTrap() {
+	t.hasPendingTrap = sync.OnceValue(func() bool { return hasPendingTrap(t.tid) })
+}
+
 func (t *thread) recordStop(stop tracing.Stop) {
 	t.isRunning, t.isInterrupted = false, stop.GetEvent() == unix.PTRACE_EVENT_STOP && !stop.IsGroupStop()
 }
@@ -241,6 +252,7 @@ func (f *Follower) PrepareResume(stop tracing.Stop, isDetaching bool) tracing.Re
 	if resumption != tracing.ResumeLater && !stop.IsGroupStop() {
 		if t.isRunning, t.isInExecution = true, false; t.process != nil {
 			t.watchSignalMask(stop)
+			t.process.stop.recordResumption(t)
 		}
 		// A watch keeps a released thread traced, so it can be followed again at another address.
 		if t.process != nil && t.process.isReleased {
@@ -266,8 +278,11 @@ func (f *Follower) chooseResumption(t *thread, stop tracing.Stop, isDetaching bo
 	if f.isAttached = f.isAttached && current != nil; isDetaching || current == nil {
 		f.releaseProcess(p)
 	}
+	if t.passedTrap != 0 || t.trapSignal.hasResetAction {
+		p.checkVDSO()
+	}
 	// The signal masks of all threads must be read before the first trap.
-	if current != nil && !p.isReleased && !p.hasTraps() && p.version != current && !f.stopOtherThreads(t) {
+	if current != nil && !p.isReleased && !p.hasTraps() && p.version != current && !p.stop.stopOtherThreads(t, f.config.Tracer) {
 		if t.hasUnreportedTrap() {
 			return tracing.ResumeTraced
 		}

@@ -47,6 +47,8 @@ func (f *Follower) handleTrapSignal(t *thread) (isConsumed bool) {
 		return false
 	}
 	_ = unix.PtraceSetRegs(t.tid, &registers) // The thread may have been killed.
+	// The program may have brought back a copy of its code that has a removed trap.
+	t.process.isOutdated = t.process.isOutdated || !t.process.traps[registers.Rip].isInserted
 	t.hasTakenSingleStep = false
 	t.undoForcedSignal(isSentByProgram)
 	f.handleArrival(t, &registers, false)

@@ -20,7 +20,7 @@ type instruction struct {
 	code []byte
 	// isBranch is set if the next instruction need not be the following one. isAbsolute is set if its address does not depend on that of code.
 	isBranch, isAbsolute, isCall bool
-	// usesStackPointer may be unset for an instruction without baseRegister.
+	// usesStackPointer may be unset for an instruction without baseRegister. It is set for one whose operands are not known.
 	usesStackPointer bool
 	// baseRegister, unless 0, replaces rip in an operand of code. It must hold the address after the original instruction.
 	baseRegister byte
@@ -28,42 +28,36 @@ type instruction struct {
 
 func (i *instruction) isSystemCall() bool { return string(i.code) == backtrace.SystemCallCode }
 
+// unmovableOperations would make a system call, raise a signal or begin a transaction at the wrong address, or change the code segment.
+var unmovableOperations = []x86asm.Op{
+	x86asm.SYSCALL, x86asm.SYSENTER, x86asm.INT, x86asm.ICEBP, x86asm.XBEGIN, x86asm.LCALL, x86asm.LJMP, x86asm.LRET, x86asm.IRET, x86asm.IRETD, x86asm.IRETQ,
+}
+
 // decodeInstruction decodes the instruction with which code begins.
 func decodeInstruction(code []byte) (instruction, error) {
-	for _, special := range []string{backtrace.BranchTargetCode, backtrace.SystemCallCode} {
-		if bytes.HasPrefix(code, []byte(special)) {
-			return instruction{code: []byte(special)}, nil
-		}
+	if bytes.HasPrefix(code, []byte(backtrace.SystemCallCode)) {
+		return instruction{code: []byte(backtrace.SystemCallCode)}, nil
 	}
-	decoded, err := x86asm.Decode(code, 64)
-	// These would make a system call, raise a signal or begin a transaction at the wrong address.
-	if err != nil || slices.Contains([]x86asm.Op{0, x86asm.SYSCALL, x86asm.SYSENTER, x86asm.INT, x86asm.ICEBP, x86asm.XBEGIN, x86asm.LCALL, x86asm.LJMP, x86asm.LRET, x86asm.IRETQ}, decoded.Op) {
+	decoded, layout, err := backtrace.DecodeInstruction(code)
+	if err != nil || slices.Contains(unmovableOperations, decoded.Op) {
 		return instruction{}, fmt.Errorf("the instruction at the start of %x cannot run at another address", code)
 	}
 	_, isRelative := decoded.Args[0].(x86asm.Rel)
 	result := instruction{code: bytes.Clone(code[:decoded.Len]), isCall: decoded.Op == x86asm.CALL}
 	result.isBranch = isRelative || result.isCall || decoded.Op == x86asm.JMP || decoded.Op == x86asm.RET
-	result.usesStackPointer = decoded.Op == x86asm.PUSH || decoded.Op == x86asm.POP || slices.ContainsFunc(decoded.Args[:], func(operand x86asm.Arg) bool {
+	result.usesStackPointer = slices.Contains([]x86asm.Op{0, x86asm.PUSH, x86asm.POP}, decoded.Op) || slices.ContainsFunc(decoded.Args[:], func(operand x86asm.Arg) bool {
 		return operand == x86asm.RSP || operand == x86asm.ESP || operand == x86asm.SP || operand == x86asm.SPB
 	})
-	if result.isAbsolute = result.isBranch && !isRelative; !isRelative {
-		result.replaceRelativeOperand(decoded.PCRelOff - 1)
-	}
+	result.isAbsolute = result.isBranch && !isRelative
+	result.replaceRelativeOperand(layout)
 	return result, nil
 }
 
 // replaceRelativeOperand turns an operand that is relative to rip, if there is one, into one that is relative to i.baseRegister.
-// operandIndex is the index of its ModRM byte in an instruction without a VEX or EVEX prefix, or negative.
-func (i *instruction) replaceRelativeOperand(operandIndex int) {
+func (i *instruction) replaceRelativeOperand(layout backtrace.InstructionLayout) {
 	const modeMask, relativeMode, displacementMode = 0xc7, 0x05, 0x80
-	start := slices.IndexFunc(i.code, func(value byte) bool {
-		return !slices.Contains([]byte("\x26\x2e\x36\x3e\x64\x65\x66\x67\xf0\xf2\xf3"), value)
-	})
-	prefixSize := map[byte]int{0xc5: 2, 0xc4: 3, 0x62: 4}[i.code[start]]
-	if prefixSize > 0 {
-		operandIndex = start + prefixSize + 1
-	}
-	if operandIndex < 0 || operandIndex >= len(i.code) || i.code[operandIndex]&modeMask != relativeMode {
+	start, prefixSize, operandIndex := layout.PrefixSize, layout.VectorPrefixSize, layout.OperandIndex
+	if operandIndex == 0 || i.code[operandIndex]&modeMask != relativeMode {
 		return
 	}
 	usedRegisters := []byte{i.code[operandIndex] >> 3 & 7}
@@ -73,7 +67,7 @@ func (i *instruction) replaceRelativeOperand(operandIndex int) {
 	// The prefix bit B, which VEX and EVEX invert, would select one of the registers from r8 on.
 	if prefixSize > 2 {
 		i.code[start+1] |= 0x20
-	} else if i.code[start]&0xf0 == 0x40 {
+	} else if layout.HasREX {
 		i.code[start] &^= 1
 	}
 	for i.baseRegister = numberRBP; slices.Contains(usedRegisters, i.baseRegister); {

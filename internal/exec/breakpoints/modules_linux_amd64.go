@@ -25,12 +25,20 @@ type module struct {
 	version    *version
 	isLocating bool
 	// sites is indexed by the offset in the file. It never loses an element, so it covers every trap that a process can have inherited.
-	sites          map[uint64]*site
+	sites         map[uint64]*site
+	maxSiteOffset uint64
+	// bases has each address that the offset 0 has had in a process of the command.
+	bases          map[uint64]bool
 	hasLeakChecker bool
 }
 
+func newModule(key any) *module {
+	return &module{key: key, sites: map[uint64]*site{}, bases: map[uint64]bool{}}
+}
+
 type site struct {
-	firstByte   byte
+	// code begins with the original instruction.
+	code        []byte
 	instruction instruction
 	// hook is one of hooks, or empty.
 	hook string
@@ -78,7 +86,7 @@ func (m mappedFile) openFile(tid int) (*os.File, error) {
 }
 
 func (c moduleCache) findModule(tid int, mapped mappedFile) *module {
-	last := cmp.Or(c.byFileID[mapped.fileID], &module{sites: map[uint64]*site{}})
+	last := cmp.Or(c.byFileID[mapped.fileID], newModule(nil))
 	file, err := mapped.openFile(tid)
 	if err != nil {
 		return last
@@ -90,7 +98,7 @@ func (c moduleCache) findModule(tid int, mapped mappedFile) *module {
 	}
 	key := contentKey{mapped.fileID, status.Size, status.Ctim}
 	if c.byContent[key] == nil {
-		c.byContent[key] = &module{key: identifyContent(file, key), sites: map[uint64]*site{}}
+		c.byContent[key] = newModule(identifyContent(file, key))
 	}
 	c.byFileID[mapped.fileID] = c.byContent[key]
 	return c.byContent[key]
@@ -210,7 +218,8 @@ func (m *module) addSite(located backtrace.Site) (*site, error) {
 		if err != nil {
 			return nil, err
 		}
-		m.sites[located.Offset] = &site{firstByte: located.Code[0], instruction: decoded}
+		m.sites[located.Offset] = &site{code: located.Code, instruction: decoded}
+		m.maxSiteOffset = max(m.maxSiteOffset, located.Offset)
 	}
 	return m.sites[located.Offset], nil
 }

@@ -16,11 +16,8 @@ import (
 
 // This file is the tracer's part of a step. The stepper decides, in its own goroutine, on one motion after another.
 
-const (
-	// hookLandingPad gets the address at which an exception will continue.
-	hookLandingPad     = "_Unwind_SetIP"
-	maxInstructionSize = 15
-)
+// hookLandingPad gets the address at which an exception will continue.
+const hookLandingPad = "_Unwind_SetIP"
 
 // jumpHooks are the functions through which a thread can leave a call without returning. Only a stepping process stops at them.
 var jumpHooks = []string{hookLandingPad, "longjmp", "_longjmp", "siglongjmp", "__longjmp_chk"}
@@ -190,11 +187,11 @@ func readMapping(tid int, address uint64) backtrace.Mapping {
 
 // readCode returns the memory at address as it is without traps.
 func (p *process) readCode(address uint64) []byte {
-	code := make([]byte, maxInstructionSize)
+	code := make([]byte, backtrace.MaxInstructionSize)
 	_, _ = p.memory.ReadAt(code, int64(address)) // The mapping may end earlier.
 	for index := range code {
 		if trap := p.traps[address+uint64(index)]; trap.isInserted {
-			code[index] = trap.firstByte
+			code[index] = trap.code[0]
 		}
 	}
 	return code
@@ -226,7 +223,7 @@ func (f *Follower) planResumption(t *thread, stop tracing.Stop) {
 		s.runToDestination(destination{address: r.Rip, stackPointer: r.Rsp})
 		return
 	}
-	decoded, _ := x86asm.Decode(t.process.readCode(r.Rip), 64) // An unknown instruction needs no special treatment.
+	decoded, _, _ := backtrace.DecodeInstruction(t.process.readCode(r.Rip)) // An unknown instruction needs no special treatment.
 	if _, isRelative := decoded.Args[0].(x86asm.Rel); decoded.Op == x86asm.JMP && !isRelative {
 		decoded.Op = x86asm.LJMP
 	}

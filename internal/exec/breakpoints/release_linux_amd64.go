@@ -1,6 +1,7 @@
 package breakpoints
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -23,7 +24,7 @@ const (
 	hookRecoverableLeakCheck = "__lsan_do_recoverable_leak_check"
 )
 
-var hooks = append([]string{hookLoader, hookPtrace, hookPrctl, hookInheritingCall, hookSignalCall, hookExit, hookLeakCheck, hookRecoverableLeakCheck,
+var hooks = append([]string{hookLoader, hookPtrace, hookPrctl, hookInheritingCall, hookCloneCall, hookSignalCall, hookExit, hookLeakCheck, hookRecoverableLeakCheck,
 	hookRaceReport, hookUndefinedBehaviorReport}, jumpHooks...)
 
 const tracedProcessProblem = "a process that has another tracer, or forbids tracing, passes all breakpoints"
@@ -114,10 +115,22 @@ func (f *Follower) handleHook(t *thread, hook string, registers *unix.PtraceRegs
 	}
 }
 
-// handleSystemCall releases the process of t if LeakSanitizer is about to create its tracer.
+// readCloneFlags returns 0 unless a thread of p has stopped with registers in clone or clone3.
+func (p *process) readCloneFlags(registers *unix.PtraceRegs) uint64 {
+	var flags [8]byte
+	switch registers.Orig_rax {
+	case unix.SYS_CLONE:
+		return registers.Rdi
+	case unix.SYS_CLONE3:
+		_, _ = p.memory.ReadAt(flags[:], int64(registers.Rdi)) // The call then fails too.
+	}
+	return binary.LittleEndian.Uint64(flags[:])
+}
+
+// handleSystemCall releases the process of t if it is about to create an untraced child, such as LeakSanitizer's tracer.
 func (f *Follower) handleSystemCall(t *thread) {
 	var registers unix.PtraceRegs
-	if unix.PtraceGetRegs(t.tid, &registers) == nil && registers.Orig_rax == unix.SYS_CLONE && registers.Rdi&unix.CLONE_UNTRACED != 0 {
+	if unix.PtraceGetRegs(t.tid, &registers) == nil && t.process.readCloneFlags(&registers)&unix.CLONE_UNTRACED != 0 {
 		t.awaitedPID = t.process.pid
 		f.releaseProcess(t.process)
 	}

@@ -24,6 +24,8 @@ const (
 type slotPass struct {
 	slotAddress, trapAddress, baseValue uint64
 	instruction                         *instruction
+	// wasBlocked is the thread's threadSignalState.isBlocked before the instruction.
+	wasBlocked bool
 }
 
 // encodeSlot returns the content of the slot for i at address.
@@ -66,21 +68,25 @@ func (t *thread) enterSlot() bool {
 	p := t.process
 	site := p.traps[t.passedTrap].site
 	i := &site.instruction
-	if len(site.uses) == 0 || i.isBranch || i.isSystemCall() || i.baseRegister != 0 && i.usesStackPointer || t.hasDeferredSignal {
-		return false
-	}
 	var registers unix.PtraceRegs
-	pass := slotPass{slotAddress: p.findSlot(t.passedTrap), trapAddress: t.passedTrap, instruction: i}
-	if pass.slotAddress == 0 || unix.PtraceGetRegs(t.tid, &registers) != nil {
+	if i.isBranch || i.baseRegister != 0 && i.usesStackPointer || t.hasDeferredSignal || unix.PtraceGetRegs(t.tid, &registers) != nil {
 		return false
 	}
+	isBlocked, hasSlot := t.trapSignal.isBlocked, len(site.uses) > 0
+	if i.isSystemCall() {
+		isBlocked, hasSlot = p.readRestoredMask(&registers)
+	}
+	if !hasSlot || p.findSlot(t.passedTrap) == 0 {
+		return false
+	}
+	pass := slotPass{slotAddress: p.findSlot(t.passedTrap), trapAddress: t.passedTrap, instruction: i, wasBlocked: t.trapSignal.isBlocked}
 	base := i.selectBaseRegister(&registers)
 	if i.baseRegister != 0 && p.writeMemory(registers.Rsp-spillDistance, binary.LittleEndian.AppendUint64(nil, *base)) != nil {
 		return false
 	}
 	pass.baseValue, *base, registers.Rip = *base, t.passedTrap+uint64(len(i.code)), pass.slotAddress
 	_ = unix.PtraceSetRegs(t.tid, &registers) // The thread may have been killed.
-	t.slotPass = pass
+	t.slotPass, t.trapSignal.isBlocked = pass, isBlocked
 	return true
 }
 
@@ -99,6 +105,6 @@ func (t *thread) leaveSlot() {
 	*pass.instruction.selectBaseRegister(&registers) = pass.baseValue
 	_ = unix.PtraceSetRegs(t.tid, &registers) // The thread may have been killed.
 	if distance == 0 {
-		t.passedTrap = pass.trapAddress
+		t.passedTrap, t.trapSignal.isBlocked = pass.trapAddress, pass.wasBlocked
 	}
 }

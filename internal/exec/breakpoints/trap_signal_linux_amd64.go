@@ -18,11 +18,12 @@ import (
 
 const trapSignalBit uint64 = 1 << (unix.SIGTRAP - 1)
 
-// These hooks stand for system calls. A site that may make calls of both kinds has hookSignalCall.
-const hookSignalCall, hookInheritingCall = "signal call", "inheriting call"
+// These hooks stand for system calls. A site that may make calls of several kinds has the one that is last in hooks.
+const hookSignalCall, hookCloneCall, hookInheritingCall = "signal call", "clone call", "inheriting call"
 
 var systemCallsByHook = map[string][]uint64{
 	hookSignalCall:     {unix.SYS_RT_SIGACTION, unix.SYS_RT_SIGPROCMASK, unix.SYS_RT_SIGRETURN},
+	hookCloneCall:      {unix.SYS_CLONE, unix.SYS_CLONE3},
 	hookInheritingCall: {unix.SYS_CLONE, unix.SYS_CLONE3, unix.SYS_FORK, unix.SYS_VFORK, unix.SYS_EXECVE, unix.SYS_EXECVEAT},
 }
 
@@ -39,6 +40,8 @@ type threadSignalState struct {
 	hasResetAction bool
 	// isEnteringCall is set at the entry of a call that can change the mask, and usesAction at a stop after which the kernel reads or writes the action.
 	isEnteringCall, usesAction bool
+	// enteredSignal is the signal whose handler the thread has just entered with SIGTRAP unblocked, or 0.
+	enteredSignal int
 	// transfer is nil unless the thread makes a call for the follower.
 	transfer *actionTransfer
 }
@@ -47,6 +50,8 @@ type threadSignalState struct {
 type processSignalState struct {
 	action        signalAction
 	isActionKnown bool
+	// transparentSignals is the set of signals whose present handlers are known not to block SIGTRAP.
+	transparentSignals uint64
 	// owner is the only thread that may run, until its next stop, or nil.
 	owner *thread
 	// waiters has the threads that need all others to stop. Another's trap could reset the action, and ignoring the signal discards pending traps.
@@ -71,17 +76,25 @@ func (x *actionTransfer) exchangeContext(t *thread) {
 	viewBytes := func(action *signalAction) []byte { return (*[unsafe.Sizeof(*action)]byte)(unsafe.Pointer(action))[:] }
 	transferValue(unix.PTRACE_GETSIGMASK, t.tid, &x.mask)
 	_, _ = t.process.memory.ReadAt(viewBytes(&x.action), int64(x.registers.Rsp))
-	_ = t.process.writeMemory(x.registers.Rsp, viewBytes(&next.action))
+	checkWrite(t.process.version, t.process.writeMemory(x.registers.Rsp, viewBytes(&next.action)))
 	transferValue(unix.PTRACE_SETSIGMASK, t.tid, &next.mask)
 	_ = unix.PtraceSetRegs(t.tid, &next.registers)
 	x.isRunning = !x.isRunning
 }
 
-// writeSystemCall returns the address of an instruction in the padding of the vDSO that makes a system call.
+// writeSystemCall returns the address of an instruction that makes a system call and has no trap, or 0.
+// It is in the padding of the vDSO, or else one of the process's own.
 func (p *process) writeSystemCall() uint64 {
 	address := p.stepAddress - uint64(len(backtrace.SystemCallCode))
-	_ = p.writeMemory(address, []byte(backtrace.SystemCallCode)) // The process may have been killed.
-	return address
+	if p.stepAddress != 0 && p.readVDSOHeader() == p.vdsoHeader && checkWrite(p.version, p.writeMemory(address, []byte(backtrace.SystemCallCode))) {
+		return address
+	}
+	for address, trap := range p.traps {
+		if trap.instruction.isSystemCall() && !trap.isInserted {
+			return address
+		}
+	}
+	return 0
 }
 
 // LocateSystemCall implements tracing.Follower.
@@ -96,17 +109,25 @@ func (f *Follower) LocateSystemCall(tid int, ownAddress uint64) uint64 {
 	}
 }
 
-// beginTransfer makes t restore the action if it has reset that, and otherwise read it.
-func (t *thread) beginTransfer() {
+// beginTransfer makes t restore the action if it has reset that, and otherwise read it. It decides how t leaves its stop.
+func (f *Follower) beginTransfer(t *thread) tracing.Resumption {
 	p, x := t.process, &actionTransfer{mask: ^uint64(0), action: t.process.trapSignal.action}
 	r := &x.registers
 	_ = unix.PtraceGetRegs(t.tid, r) // The thread may have been killed, also before the next call.
-	r.Rip = p.writeSystemCall()
+	if r.Rip = p.writeSystemCall(); r.Rip == 0 {
+		// The thread stops again at once, and then removes the traps.
+		t.trapSignal.hasResetAction = t.trapSignal.hasResetAction && !p.isReleased
+		p.trapSignal.forgetThread(t)
+		f.releaseProcess(p)
+		return tracing.ResumeTraced
+	}
 	r.Orig_rax, r.Rax, r.Rdi, r.Rsi, r.Rdx, r.R10 = ^uint64(0), unix.SYS_RT_SIGACTION, uint64(unix.SIGTRAP), 0, r.Rsp, kernel.SignalCount/8
 	if t.trapSignal.hasResetAction {
 		r.Rsi, r.Rdx = r.Rdx, r.Rsi
 	}
 	t.trapSignal.transfer = x
+	x.exchangeContext(t)
+	return tracing.ResumeUntilSystemCall
 }
 
 // suspendTransfer gives the stopped thread t its own context.
@@ -139,8 +160,11 @@ func (t *thread) recordSignalState(stop tracing.Stop) (isConsumed bool) {
 	own.isEnteringCall, own.usesAction = false, false
 	if stop.IsSystemCall() && unix.PtraceGetRegs(t.tid, &r) == nil && isSystemCallEntry(&r) {
 		own.isEnteringCall = r.Orig_rax == unix.SYS_RT_SIGPROCMASK || r.Orig_rax == unix.SYS_RT_SIGRETURN
+		if r.Orig_rax == unix.SYS_RT_SIGACTION {
+			shared.transparentSignals = 0
+		}
 		own.usesAction = r.Orig_rax == unix.SYS_RT_SIGACTION && int32(r.Rdi) == int32(unix.SIGTRAP) ||
-			shared.action.handler != defaultHandler && slices.Contains(systemCallsByHook[hookInheritingCall], r.Orig_rax)
+			shared.action.handler != defaultHandler && slices.Contains(systemCallsByHook[hookInheritingCall], r.Orig_rax) && t.process.readCloneFlags(&r)&unix.CLONE_SIGHAND == 0
 	}
 	return false
 }
@@ -167,22 +191,16 @@ func (t *thread) undoForcedSignal(hasTakenPendingSignal bool) {
 
 // hasUnreportedTrap reports whether the stopped thread t would at once stop again, with SIGTRAP.
 func (t *thread) hasUnreportedTrap() bool {
-	return t.isInterrupted && !t.trapSignal.hasResetAction && hasPendingTrap(t.tid)
+	return t.isInterrupted && !t.trapSignal.hasResetAction && t.hasPendingTrap()
 }
 
-// stopOtherThreads reports whether all other threads of the process of t are stopped, with no trap unreported. Otherwise it requests that.
-func (f *Follower) stopOtherThreads(t *thread) (areStopped bool) {
-	areStopped = true
-	for _, other := range f.threads {
-		if other.process != t.process || other == t {
-			continue
-		}
-		if other.isRunning {
-			f.config.Tracer.InterruptTracedThread(other.tid) // The thread may have been killed.
-		}
-		areStopped = areStopped && !other.isRunning && !other.hasUnreportedTrap()
+// HidesSignalAction implements tracing.Follower.
+func (f *Follower) HidesSignalAction(stop tracing.Stop) bool {
+	if stop.GetPendingSignal() != int(unix.SIGTRAP) || !f.IsFollowing(stop.TID) {
+		return false
 	}
-	return areStopped
+	shared := &f.threads[stop.TID].process.trapSignal
+	return shared.isActionKnown && shared.action.handler != defaultHandler
 }
 
 // synchronizeAction decides how t leaves stop while the action of SIGTRAP must be read, restored or protected. That runs no user code.
@@ -198,6 +216,13 @@ func (f *Follower) synchronizeAction(t *thread, stop tracing.Stop) (resumption t
 	// A trap that has since been removed may have changed the mask.
 	if mask := new(uint64); hasTraps && !own.isMaskKnown && !t.hasUnreportedTrap() && transferValue(unix.PTRACE_GETSIGMASK, t.tid, mask) {
 		own.isMaskKnown, own.isBlocked = true, *mask&trapSignalBit != 0
+		if own.enteredSignal != 0 && !own.isBlocked && t.process.threadCount == 1 {
+			shared.transparentSignals |= 1 << (own.enteredSignal - 1)
+		}
+	}
+	// Other threads can go on while a handler is restored, because any that uses the action waits for that.
+	if own.hasResetAction && shared.action.handler != ignoringHandler && shared.owner == nil && t.isInterrupted && !t.isInExecution {
+		return f.beginTransfer(t), true
 	}
 	own.usesAction = own.usesAction || stop.GetPendingSignal() == int(unix.SIGTRAP)
 	if own.hasResetAction || hasTraps && (own.usesAction || !shared.isActionKnown) {
@@ -212,7 +237,7 @@ func (f *Follower) synchronizeAction(t *thread, stop tracing.Stop) (resumption t
 		return 0, false
 	case t.hasUnreportedTrap():
 		return tracing.ResumeTraced, true
-	case !shared.waiters[t] || !f.stopOtherThreads(t):
+	case !shared.waiters[t] || !t.process.stop.stopOtherThreads(t, f.config.Tracer):
 		return tracing.ResumeLater, true
 	}
 	if !own.hasResetAction {
@@ -228,8 +253,7 @@ func (f *Follower) synchronizeAction(t *thread, stop tracing.Stop) (resumption t
 		}
 	}
 	if shared.owner = t; t.isInterrupted && !t.isInExecution {
-		t.beginTransfer()
-		return f.synchronizeAction(t, stop)
+		return f.beginTransfer(t), true
 	}
 	// The thread receives its signal or completes its call. That can change the action.
 	shared.isActionKnown, own.isMaskKnown = false, false
@@ -243,10 +267,31 @@ func (f *Follower) synchronizeAction(t *thread, stop tracing.Stop) (resumption t
 
 // watchSignalMask precedes the end of stop. It makes t stop again if its mask can change before it runs user code.
 func (t *thread) watchSignalMask(stop tracing.Stop) {
-	if !t.process.hasTraps() {
-		t.trapSignal.isMaskKnown, t.process.trapSignal.isActionKnown = false, false
-	} else if signal := stop.GetPendingSignal(); t.trapSignal.isEnteringCall || signal != 0 && kernel.HasSignal(kernel.ReadThreadStatus(t.tid), "SigCgt:", unix.Signal(signal)) {
-		t.trapSignal.isMaskKnown = false
+	own, shared, signal := &t.trapSignal, &t.process.trapSignal, stop.GetPendingSignal()
+	var r unix.PtraceRegs
+	// A call such as sigsuspend has its own mask, and another thread could replace the handler meanwhile.
+	isPredictable := signal != 0 && t.process.threadCount == 1 && t.passedTrap == 0 && unix.PtraceGetRegs(t.tid, &r) == nil && int64(r.Orig_rax) < 0
+	switch own.enteredSignal = 0; {
+	case !t.process.hasTraps():
+		own.isMaskKnown, shared.isActionKnown, shared.transparentSignals = false, false, 0
+	case isPredictable && shared.transparentSignals>>(signal-1)&1 != 0:
+	case own.isEnteringCall || signal != 0 && kernel.HasSignal(kernel.ReadThreadStatus(t.tid), "SigCgt:", unix.Signal(signal)):
+		if own.isMaskKnown = false; isPredictable {
+			own.enteredSignal = signal
+		}
 		_ = unix.PtraceInterrupt(t.tid) // The thread may have been killed.
 	}
+}
+
+// readRestoredMask reports whether SIGTRAP is blocked after the call that a thread with registers is about to make.
+// isKnown is set only for rt_sigreturn, which then needs no further stop.
+func (p *process) readRestoredMask(registers *unix.PtraceRegs) (isBlocked, isKnown bool) {
+	// This is the offset of uc_sigmask in struct ucontext.
+	const maskOffset = 0x128
+	var mask [1]byte
+	if registers.Rax != unix.SYS_RT_SIGRETURN {
+		return false, false
+	}
+	_, err := p.memory.ReadAt(mask[:], int64(registers.Rsp+maskOffset))
+	return uint64(mask[0])&trapSignalBit != 0, err == nil
 }

@@ -96,7 +96,7 @@ func (r *CrashRecorder) HandleSignal(stop tracing.Stop) (isHeld bool) {
 	}
 	r.mayHaveCrashed.Store(true)
 	status := kernel.ReadThreadStatus(stop.TID)
-	return status != nil && !kernel.HasSignal(status, "SigIgn:", signal) && !kernel.HasSignal(status, "SigCgt:", signal) &&
+	return status != nil && r.config.Tracer.HasDefaultAction(stop, status) &&
 		r.beginCrash(&crash{tid: stop.TID, signal: signal, exitCode: supervisor.SignalExitBase + int(signal)}, status)
 }
 

@@ -11,6 +11,8 @@ const (
 	pollDuration = 200 * time.Microsecond
 	// skippedPollCount is the number of waits without polling after a poll has failed, as it does if the thread needs this processor.
 	skippedPollCount = 64
+	// waitFlags select the tracees of the calling thread, and exclude the agent's own children.
+	waitFlags = unix.WCLONE | unix.WNOTHREAD
 )
 
 // eventWaiter waits for the events of the calling thread's tracees. While traps follow each other closely, it polls, which saves
@@ -21,16 +23,14 @@ type eventWaiter struct {
 }
 
 func (w *eventWaiter) waitForEvent() (stop Stop, err error) {
-	// These flags select the tracees of this thread, and exclude the agent's own children.
-	const flags = unix.WCLONE | unix.WNOTHREAD
 	startTime := time.Now()
 	for w.quickTrapCount > 2 && stop.TID == 0 && err == nil {
-		if stop.TID, err = unix.Wait4(-1, &stop.Status, flags|unix.WNOHANG, nil); stop.TID == 0 && time.Since(startTime) > pollDuration {
+		if stop.TID, err = unix.Wait4(-1, &stop.Status, waitFlags|unix.WNOHANG, nil); stop.TID == 0 && time.Since(startTime) > pollDuration {
 			w.quickTrapCount = -skippedPollCount
 		}
 	}
 	if stop.TID == 0 && err == nil {
-		stop.TID, err = unix.Wait4(-1, &stop.Status, flags, nil)
+		stop.TID, err = unix.Wait4(-1, &stop.Status, waitFlags, nil)
 	}
 	if err == nil && stop.GetPendingSignal() == int(unix.SIGTRAP) && time.Since(startTime) <= pollDuration {
 		w.quickTrapCount++

@@ -1,6 +1,10 @@
 package tracing
 
-import "golang.org/x/sys/unix"
+import (
+	"golang.org/x/sys/unix"
+
+	"allstop/internal/exec/command/kernel"
+)
 
 // interruptionStatus is the status of a stop after which the thread receives no signal.
 const interruptionStatus = unix.WaitStatus(unix.PTRACE_EVENT_STOP<<16 | unix.SIGTRAP<<8 | 0x7f)
@@ -31,6 +35,8 @@ type Follower interface {
 	// LocateSystemCall returns the address of an instruction with which the stopped thread tid can make a system call without
 	// reaching a trap, or 0 if it may make none now. ownAddress is that of the call that it has just made.
 	LocateSystemCall(tid int, ownAddress uint64) uint64
+	// HidesSignalAction reports whether the program handles or ignores the signal of stop, although /proc may show the default action.
+	HidesSignalAction(stop Stop) bool
 	// ExcludeThread reports a thread that has been seized only in order to stop it.
 	ExcludeThread(tid int)
 	// ForgetThread reports a thread that has exited or been detached.
@@ -47,6 +53,7 @@ func (absentFollower) HandleStop(Stop) bool                             { return
 func (absentFollower) PrepareResume(Stop, bool) Resumption              { return ResumeUnfollowed }
 func (absentFollower) RestoreRegisters(int)                             {}
 func (absentFollower) LocateSystemCall(_ int, ownAddress uint64) uint64 { return ownAddress }
+func (absentFollower) HidesSignalAction(Stop) bool                      { return false }
 func (absentFollower) ExcludeThread(int)                                {}
 func (absentFollower) ForgetThread(int)                                 {}
 func (absentFollower) IsFollowing(int) bool                             { return false }
@@ -59,6 +66,13 @@ func (s Stop) IsGroupStop() bool {
 
 // SetFollower must run in an operation of t.
 func (t *Tracer) SetFollower(follower Follower) { t.follower = follower }
+
+// HasDefaultAction reports whether the program neither handles nor ignores the signal of stop. status is the thread's status file.
+// It must run on the tracer's thread.
+func (t *Tracer) HasDefaultAction(stop Stop, status []byte) bool {
+	signal := stop.Status.StopSignal()
+	return !kernel.HasSignal(status, "SigIgn:", signal) && !kernel.HasSignal(status, "SigCgt:", signal) && !t.follower.HidesSignalAction(stop)
+}
 
 // SeizeThread traces tid unless t does already, and reports whether it will stop before it runs user code. It must run in an operation of t.
 func (t *Tracer) SeizeThread(tid int) bool {

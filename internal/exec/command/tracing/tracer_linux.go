@@ -199,9 +199,26 @@ func (t *Tracer) serveEvents() error {
 		}
 		if stop, err := waiter.waitForEvent(); err == nil {
 			t.recordEvent(stop)
+			t.recordReadyEvents()
 		} else if errors.Is(err, unix.ECHILD) {
 			<-t.hasOperations
 		}
+	}
+}
+
+// recordReadyEvents spares endStops its pass over many waiting threads after each of their events.
+func (t *Tracer) recordReadyEvents() {
+	// With fewer stops, that pass costs less than another wait4.
+	const minStopCount = 8
+	t.mutex.Lock()
+	stopCount := len(t.stops)
+	t.mutex.Unlock()
+	for eventCount := 0; stopCount >= minStopCount && eventCount < stopCount; eventCount++ {
+		var stop Stop
+		if stop.TID, _ = unix.Wait4(-1, &stop.Status, waitFlags|unix.WNOHANG, nil); stop.TID <= 0 {
+			return
+		}
+		t.recordEvent(stop)
 	}
 }
 

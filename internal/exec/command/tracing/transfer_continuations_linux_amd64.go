@@ -151,7 +151,8 @@ func (w *transferContinuations) handleStop(stop Stop, mayTransfer bool) (isConsu
 	isSystemCall := stop.IsSystemCall() && readTraceData(unix.PTRACE_GET_SYSCALL_INFO, tid, &call)
 	switch result := call.numberOrResult; {
 	case isSystemCall && call.operation == unix.PTRACE_SYSCALL_INFO_ENTRY:
-		if c.isSkipped = !mayTransfer; c.isSkipped {
+		// This stop has replaced that of an interruption, whose sender still waits for one.
+		if c.isSkipped = !mayTransfer || w.isUnfinished[tid]; c.isSkipped {
 			present.Orig_rax = noSystemCall
 			transferRegisters(unix.PTRACE_SETREGS, tid, &present)
 		}
