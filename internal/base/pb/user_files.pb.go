@@ -1564,9 +1564,11 @@ type FileReport struct {
 	// Set if a compilation without a prefix map has written a root into its object code, so that no other checkout can use the result.
 	NeedsPrefixMap bool `protobuf:"varint,45,opt,name=needs_prefix_map,json=needsPrefixMap" json:"needs_prefix_map,omitempty"`
 	// Set if the command has exited with 0 after a yield of its CPU slots. The node itself repeats one that has failed.
-	HasYielded    bool `protobuf:"varint,32,opt,name=has_yielded,json=hasYielded" json:"has_yielded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasYielded bool `protobuf:"varint,32,opt,name=has_yielded,json=hasYielded" json:"has_yielded,omitempty"`
+	// Set if the node has discarded such a failure of this command.
+	HasDiscardedFailure bool `protobuf:"varint,33,opt,name=has_discarded_failure,json=hasDiscardedFailure" json:"has_discarded_failure,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *FileReport) Reset() {
@@ -1679,6 +1681,13 @@ func (x *FileReport) GetNeedsPrefixMap() bool {
 func (x *FileReport) GetHasYielded() bool {
 	if x != nil {
 		return x.HasYielded
+	}
+	return false
+}
+
+func (x *FileReport) GetHasDiscardedFailure() bool {
+	if x != nil {
+		return x.HasDiscardedFailure
 	}
 	return false
 }
@@ -1980,7 +1989,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x04test\x18\x14 \x01(\v2\x16.allstop.v1.TestAnswerR\x04test\x122\n" +
 	"\bstatuses\x18\x15 \x03(\v2\x16.allstop.v1.FileStatusR\bstatuses\"7\n" +
 	"\x0fFileAnswerBatch\x12\x18\n" +
-	"\aanswers\x18\x01 \x03(\fR\aanswersJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xd0\x03\n" +
+	"\aanswers\x18\x01 \x03(\fR\aanswersJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x84\x04\n" +
 	"\n" +
 	"FileReport\x12'\n" +
 	"\x0ffallback_reason\x18\x01 \x01(\tR\x0efallbackReason\x12\x1b\n" +
@@ -1997,7 +2006,8 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x12has_left_processes\x18\x1f \x01(\bR\x10hasLeftProcesses\x12(\n" +
 	"\x10needs_prefix_map\x18- \x01(\bR\x0eneedsPrefixMap\x12\x1f\n" +
 	"\vhas_yielded\x18  \x01(\bR\n" +
-	"hasYielded\"\x99\x01\n" +
+	"hasYielded\x122\n" +
+	"\x15has_discarded_failure\x18! \x01(\bR\x13hasDiscardedFailure\"\x99\x01\n" +
 	"\tFileState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12,\n" +

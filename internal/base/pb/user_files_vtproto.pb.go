@@ -1299,6 +1299,18 @@ func (m *FileReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe8
 	}
+	if m.HasDiscardedFailure {
+		i--
+		if m.HasDiscardedFailure {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.HasYielded {
 		i--
 		if m.HasYielded {
@@ -2128,6 +2140,9 @@ func (m *FileReport) SizeVT() (n int) {
 		n += 3
 	}
 	if m.HasYielded {
+		n += 3
+	}
+	if m.HasDiscardedFailure {
 		n += 3
 	}
 	if m.NeedsPrefixMap {
@@ -5787,6 +5802,26 @@ func (m *FileReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasYielded = bool(v != 0)
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDiscardedFailure", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDiscardedFailure = bool(v != 0)
 		case 45:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NeedsPrefixMap", wireType)

@@ -60,6 +60,8 @@ type NodeRun struct {
 	Accepted *outputdownload.Acceptance
 	// LastOutput is that of the last attempt, even if RunAndVerify has rejected it.
 	LastOutput []byte
+	// LastCall is the end of the last attempt, likewise. It is nil if that attempt had none.
+	LastCall *ThreadCall
 }
 
 // RepeatAttempt calls attempt until it succeeds. It returns the reason instead if the command must run on the client.
@@ -95,7 +97,7 @@ func (r *NodeRun) RunAndVerify(ctx context.Context, waitForInputs func(context.C
 		r.fileJob = r.Files.BeginJob(r.FileConfig)
 	}
 	call, err := r.runOnNode(ctx)
-	if err != nil {
+	if r.LastCall = call; err != nil {
 		return nil, nil, err
 	}
 	r.LastOutput = []byte(call.GetText("stdout"))

@@ -3,6 +3,7 @@ package remotesuite
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -57,6 +58,8 @@ type nodeEnvironment struct {
 func newNodeEnvironment(userEnvironment []string, addedVariables map[string]string) (environment nodeEnvironment) {
 	// A variable that keeps compilers from the pool does not affect tests, whose results are not cached.
 	tools, _ := commandclassifier.SelectVariables(commandclassifier.Config{Environment: userEnvironment})
+	// A compilation also gets variables that the user has not set.
+	maps.DeleteFunc(tools, func(name, _ string) bool { return !keyvalue.HasKey(userEnvironment, name) })
 	for _, entry := range userEnvironment {
 		name, value, _ := strings.Cut(entry, "=")
 		_, isTool := tools[name]

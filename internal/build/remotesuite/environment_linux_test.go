@@ -14,7 +14,7 @@ func TestOnlyVariablesThatCanHoldASecretAreMasked(t *testing.T) {
 	}, map[string]string{"ADDED": "word"})
 	require.Equal(t, []string{"KEY", "LINES_OF_TEXT", "MIXED", "PIN", "TOKEN"}, environment.maskedNames)
 	require.Subset(t, environment.private, []string{"TOKEN=" + maskedValue, "ADDED=word", "EDITOR=vim -f"})
-	require.Equal(t, []string{"ASAN_OPTIONS=a=1", "PYTHONDONTWRITEBYTECODE=1"}, environment.tools)
+	require.Equal(t, []string{"ASAN_OPTIONS=a=1"}, environment.tools)
 }
 
 func TestNamesAreFoundAcrossTheChunksOfAFile(t *testing.T) {

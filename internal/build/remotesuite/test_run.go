@@ -1,6 +1,7 @@
 package remotesuite
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -39,6 +40,8 @@ type testRun struct {
 	localReason string
 	// nodeFailure is the failed run on a node that has sent the test to the client, or nil. The node keeps its command for debuggers.
 	nodeFailure *testsuite.Run
+	// absentPaths are the paths outside the project that the last run on a node has found absent. hiddenPaths is as in userfiles.JobConfig.
+	absentPaths, hiddenPaths []string
 }
 
 func (e *Executor) newTestRun(test *testsuite.Test, threadName string) *testRun {
@@ -75,11 +78,12 @@ func (r *testRun) runThread(ctx context.Context, decide func(*testsuite.Run) tes
 			r.FinishThread("")
 			return nil
 		}
-		if r.nodeFailure != nil && r.nodeFailure.Outcome == failure.Outcome {
+		output := failure.Output
+		if first := r.nodeFailure; first != nil && first != failure && first.Outcome == failure.Outcome && !bytes.Equal(first.Output, output) {
 			// Only a node keeps the directory and the core files after the client has exited.
-			failure = r.nodeFailure
+			output = fmt.Appendf(slices.Clip(output), "\nallstop: the stacks and files are those of its first run, which failed on %s:\n%s", first.Node, first.Output)
 		}
-		isFinal, err := r.FailThread(ctx, poolsession.NewFailureStep(failure.Reason, "", failure.ExitCode, failure.TimedOut, failure.Output))
+		isFinal, err := r.FailThread(ctx, poolsession.NewFailureStep(failure.Reason, "", failure.ExitCode, failure.TimedOut, output))
 		if isFinal || err != nil {
 			r.executor.failureCount.Add(1)
 			return err
@@ -169,14 +173,16 @@ func (r *testRun) runOnce(ctx context.Context) (run *testsuite.Run, err error) {
 // runConfirmation uses a second thread, so that the first keeps its failed command.
 func (r *testRun) runConfirmation(ctx context.Context) (*testsuite.Run, error) {
 	second := r.executor.newTestRun(r.test, r.test.Name+" (confirmation)")
-	second.IsRepetition = true
+	// A node may not read what the run on the client has left there.
+	second.IsRepetition, second.hiddenPaths = true, slices.DeleteFunc(r.absentPaths, func(name string) bool { return !filestamp.ReadStamp(name).Exists() })
 	defer second.CloseTask(ctx)
 	run, localReason, err := second.runOnNode(ctx, true)
 	if err != nil {
 		return nil, err
 	}
 	if second.FinishThread(""); localReason != "" {
-		run = &testsuite.Run{StartError: localReason, Node: r.nodeFailure.Node}
+		second.ExplainRun(ctx, "its run on a node is refused, because %s", localReason)
+		run = &testsuite.Run{RejectionReason: localReason, Node: r.nodeFailure.Node}
 	}
 	run.IsConfirmation = true
 	return run, nil
@@ -220,11 +226,26 @@ func (r *testRun) newNodeRun(runID uint64) *poolsession.NodeRun {
 	options.RunId, options.ProcessIdSeed, options.SplitsOutput, options.Convention = runID, e.lastProcessIDSeed.Add(1), test.SplitsOutput, test.Convention
 	files := userfiles.JobConfig{
 		Directory: test.Directory, Programs: test.Argv[:1], Arguments: test.Argv[1:], Env: test.ApplyEnvironment(e.revealingEnvironment),
-		IsTest: true, UsesFileTimes: true, TestOptions: options, TemporaryDirectories: e.temporaryDirectories,
+		IsTest: true, UsesFileTimes: true, TestOptions: options, TemporaryDirectories: e.temporaryDirectories, HiddenPaths: r.hiddenPaths,
 	}
 	return &poolsession.NodeRun{
 		Task: r.Task, FileConfig: files, ReadFileClock: r.Staging.ReadFileClock, CPUCount: min(max(test.CPUCount, 1), r.Capacity.GetSize().MaxSlotCount),
 		Fields: starlark.StringDict{"env": variables, "timeout_ms": r.getTimeout(), "priority": poolsession.NewPriority(test.Duration), "cache": starlark.False},
+	}
+}
+
+// newRun returns the run that has ended with call. It takes all of output for stdout.
+func newRun(call *poolsession.ThreadCall, output []byte) *testsuite.Run {
+	return &testsuite.Run{
+		ExitCode: call.GetInteger("exit_code"), TimedOut: call.GetField("timed_out") == starlark.True,
+		Output: output, Stdout: output, Duration: call.GetDuration(), Node: call.Node, Thread: uint32(call.Thread),
+	}
+}
+
+// voidPasses follows a discarded run that has not passed.
+func (r *testRun) voidPasses() {
+	if r.repetition != nil {
+		r.repetition.VoidPasses()
 	}
 }
 
@@ -233,18 +254,22 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 	proceed := func(context.Context) error { return nil }
 	call, verification, err := attempts.RunAndVerify(ctx, proceed)
 	if err != nil {
+		if call = attempts.LastCall; call != nil && r.test.EvaluateRun(newRun(call, attempts.LastOutput)).Status != testsuite.StatusPassed {
+			r.voidPasses()
+		}
 		return nil, err
+	} else if verification.HasDiscardedFailure {
+		r.voidPasses()
 	}
 	if reason := cmp.Or(r.findMaskedVariable(verification.UsedPaths), r.findHardLink(verification.UsedPaths)); reason != "" {
 		return nil, poolsession.NewFallbackError("%s", reason)
 	}
-	run := &testsuite.Run{
-		ExitCode: call.GetInteger("exit_code"), IsSignaled: verification.IsSignaled, TimedOut: call.GetField("timed_out") == starlark.True,
-		Output: attempts.LastOutput, Duration: call.GetDuration(), Node: call.Node, Thread: uint32(call.Thread),
-	}
-	run.Stdout = run.Output[:min(verification.StdoutSize, len(run.Output))]
+	run := newRun(call, attempts.LastOutput)
+	run.IsSignaled, run.Stdout = verification.IsSignaled, run.Output[:min(verification.StdoutSize, len(run.Output))]
 	status := r.test.EvaluateRun(run).Status
-	run.HasUsedNetwork = verification.UsedNetwork
+	if run.HasUsedNetwork = verification.UsedNetwork; status == testsuite.StatusFailed {
+		r.absentPaths = r.executor.listAbsentTemporaryPaths(verification)
+	}
 	run.IsConclusive = verification.UsedNetwork || status == testsuite.StatusFailed && (len(r.Config.Labels) > 0 || r.repetition != nil)
 	switch {
 	case !verification.UsedNetwork && r.executor.runs.getNetworkUser(attempts.FileConfig.TestOptions.RunId) != nil:
@@ -274,6 +299,20 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 	}
 	r.ExplainRun(ctx, "it ran on %s", call.Node)
 	return run, nil
+}
+
+// listAbsentTemporaryPaths returns the paths outside the project that a run has missed or created in e.temporaryDirectories.
+func (e *Executor) listAbsentTemporaryPaths(verification *userfiles.Verification) []string {
+	paths := slices.Clone(verification.MissedPaths)
+	for _, change := range verification.Changes {
+		if !filestamp.ReadStamp(change.Path).Exists() {
+			paths = append(paths, change.Path)
+		}
+	}
+	return slices.DeleteFunc(paths, func(name string) bool {
+		containsName := func(directory string) bool { return filetree.IsWithin(name, directory) }
+		return slices.ContainsFunc(e.roots, containsName) || !slices.ContainsFunc(e.temporaryDirectories, containsName)
+	})
 }
 
 // findMaskedVariable returns the reason to run on the client if the test's command or one of the files at paths names a masked variable.

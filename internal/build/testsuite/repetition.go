@@ -1,6 +1,7 @@
 package testsuite
 
 import (
+	"cmp"
 	"context"
 	"sync"
 )
@@ -14,6 +15,7 @@ func (e *IsolationError) Error() string { return e.Reason }
 //
 // Invariants:
 //   - A run with a LocalReason is the only one in progress.
+//   - No discarded run lies among those of passedCount, unless it has passed. It may be the very run that would have failed.
 //   - Only such a run, and the deciding run, change the user's files. All runs that are concurrent therefore start with the same files.
 type series struct {
 	repeatCount int
@@ -24,10 +26,10 @@ type series struct {
 	running     map[*Repetition]struct{}
 	passedCount int
 	deciding    *Repetition
-	// localReasons has one element for each run that a node has returned, and that has not started again.
-	localReasons []string
-	// hasPassedOnNode is false until a run has. If the test needs this machine before that, all further runs are local.
-	hasPassedOnNode bool
+	// voidedCount is the number of passes that no longer count.
+	voidedCount int
+	// localReason, unless empty, is why all further runs are local. Only their passes count then.
+	localReason string
 }
 
 // Repetition is one run of a repeated test. Its methods are safe for concurrent use.
@@ -45,13 +47,13 @@ func newSeries(repeatCount int, hasSharedNetwork bool) *series {
 	return &series{repeatCount: repeatCount, isSequential: hasSharedNetwork, running: map[*Repetition]struct{}{}}
 }
 
-// canBeginRun reports whether beginRun may follow. It only becomes false through beginRun, endRun and CompleteRun.
+// canBeginRun reports whether beginRun may follow. It only becomes false through beginRun and the methods of Repetition.
 func (s *series) canBeginRun() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	pendingCount := 0
 	for run := range s.running {
-		if s.isSequential || run.LocalReason != "" || len(s.localReasons) > 0 {
+		if s.isSequential || s.localReason != "" {
 			return false
 		} else if !run.isCompleted {
 			pendingCount++
@@ -64,14 +66,9 @@ func (s *series) canBeginRun() bool {
 func (s *series) beginRun() *Repetition {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	run := &Repetition{series: s}
+	run := &Repetition{series: s, LocalReason: s.localReason}
 	if run.superseded, run.supersede = context.WithCancel(context.Background()); s.deciding != nil {
 		run.supersede()
-	}
-	if len(s.localReasons) > 0 {
-		if run.LocalReason = s.localReasons[0]; s.hasPassedOnNode {
-			s.localReasons = s.localReasons[1:]
-		}
 	}
 	s.running[run] = struct{}{}
 	return run
@@ -84,10 +81,25 @@ func (r *Repetition) endRun(run *Run, isolation *IsolationError) {
 	defer s.mutex.Unlock()
 	r.supersede()
 	delete(s.running, r)
-	if isolation != nil {
-		s.localReasons = append(s.localReasons, isolation.Reason)
+	if isolation != nil && s.deciding == nil {
+		// The runs that a node can complete are a biased sample, since a test may need this machine only on its way to a failure.
+		s.localReason, s.passedCount = cmp.Or(s.localReason, isolation.Reason), 0
 	} else if run != nil && run.Node != "" {
-		s.hasPassedOnNode, s.isSequential = true, run.HasUsedNetwork
+		s.isSequential = run.HasUsedNetwork
+	}
+}
+
+// VoidPasses restarts the count of the series, after a run of r that has not passed was discarded, and will be repeated on a node.
+// Once a whole series has been voided, the test runs on this machine.
+func (r *Repetition) VoidPasses() {
+	s := r.series
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.deciding != nil {
+		return
+	}
+	if s.voidedCount, s.passedCount = s.voidedCount+s.passedCount, 0; s.voidedCount >= s.repeatCount {
+		s.localReason = cmp.Or(s.localReason, "nodes keep discarding runs that have failed")
 	}
 }
 
@@ -98,6 +110,7 @@ func (r *Repetition) CompleteRun(status Status) (isDeciding bool) {
 	defer s.mutex.Unlock()
 	switch {
 	case r.isCompleted || s.deciding != nil:
+	case status == StatusPassed && s.localReason != "" && r.LocalReason == "":
 	case status == StatusPassed && s.passedCount+1 < s.repeatCount:
 		s.passedCount++
 	default:

@@ -23,6 +23,8 @@ func FormatResult(result *Result, number, testCount int) string {
 	}
 	line := fmt.Sprintf("[%*d/%d] %-7s %7.2fs  %s", len(fmt.Sprint(testCount)), number, testCount, status, run.Duration.Seconds(), result.Test.Name)
 	switch failures := result.ListOtherFailures(); {
+	case result.IsFlaky && result.Status == StatusFailed && result.Runs[len(result.Runs)-1].Status == StatusSkipped:
+		line += fmt.Sprintf(": %s on %s; it then passed on this machine, and a second run on a node gave no result: %s", result.Reason, run.Node, result.Runs[len(result.Runs)-1].Reason)
 	case result.IsFlaky && result.Status == StatusFailed:
 		line += fmt.Sprintf(": %s on %s; it is flaky, since it then passed on this machine and on a node", result.Reason, run.Node)
 	case result.IsFlaky:

@@ -102,6 +102,8 @@ func (t *Test) EvaluateRun(run *Run) Outcome {
 	switch {
 	case run.StartError != "":
 		return newFailure("it cannot be started: %s", run.StartError)
+	case run.RejectionReason != "" && run.IsConfirmation:
+		return Outcome{StatusSkipped, run.RejectionReason}
 	case run.RejectionReason != "":
 		return newFailure("its run on %s cannot be used, and is not repeated because it has used the network: %s", run.Node, run.RejectionReason)
 	case run.TimedOut:
@@ -119,7 +121,7 @@ type Run struct {
 	IsSignaled, TimedOut bool
 	// StartError, unless empty, says why the command has not run.
 	StartError string
-	// RejectionReason, unless empty, says why the result of a run that has used a node's network is invalid on this machine.
+	// RejectionReason, unless empty, says why the result of a confirmation, or of a run that has used a node's network, is invalid on this machine.
 	RejectionReason string
 	// Output is stdout and stderr, merged. If Test.SplitsOutput is set, it is Stdout followed by stderr.
 	Output, Stdout []byte

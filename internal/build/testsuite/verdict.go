@@ -21,7 +21,8 @@ type Verdict struct {
 	Next NextRun
 	// RunIndex is the index of the run that has given the outcome.
 	RunIndex int
-	// IsFlaky is set if the test has both failed and passed on nodes, or on this machine.
+	// IsFlaky is set if the test has both failed and passed on nodes, or on this machine. So it is if it has failed on a node, has passed on
+	// this machine, and has then neither passed nor failed on a node.
 	IsFlaky bool
 	// PassesOnlyOnClient is set if the test has passed on this machine, after it has failed or skipped itself on a node.
 	PassesOnlyOnClient bool
@@ -33,20 +34,21 @@ func decideVerdict(runs []*Run, retryCount int) Verdict {
 	isProvisional := func(run *Run) bool {
 		return run.Node != "" && !run.IsConclusive && !run.IsConfirmation && run.Status != StatusPassed
 	}
+	// Only a second failure on a node shows that the first was due to the node. A refused or skipped confirmation shows nothing.
+	upholdsFailure := func(run *Run) bool { return run.IsConfirmation && run.Status != StatusFailed }
 	failureCount, hasProvisionalRun := 0, false
 	for _, run := range runs {
 		switch {
 		case isProvisional(run):
 			hasProvisionalRun = true
-		// A confirmation that passes makes the provisional failure count.
-		case run.IsConfirmation && run.Status == StatusPassed, !run.IsConfirmation && run.Status == StatusFailed:
+		case upholdsFailure(run), !run.IsConfirmation && run.Status == StatusFailed:
 			failureCount++
 		}
 	}
 	lastIndex := len(runs) - 1
 	last, verdict := runs[lastIndex], Verdict{RunIndex: lastIndex}
 	switch {
-	case last.IsConfirmation && last.Status == StatusPassed && failureCount > retryCount:
+	case upholdsFailure(last) && failureCount > retryCount:
 		verdict.RunIndex, verdict.IsFlaky = lastIndex-2, true
 	case last.IsConfirmation:
 		verdict.RunIndex = lastIndex - 1

@@ -26,6 +26,8 @@ func TestVerdictOfRuns(t *testing.T) {
 		{"node:failed client:passed confirmation:failed", 0, Verdict{Outcome: passed, RunIndex: 1, PassesOnlyOnClient: true}},
 		{"node:failed client:passed confirmation:passed", 0, Verdict{Outcome: failed, IsFlaky: true}},
 		{"node:failed client:passed confirmation:passed", 1, Verdict{Outcome: passed, RunIndex: 1, IsFlaky: true}},
+		{"node:failed client:passed confirmation:skipped", 0, Verdict{Outcome: failed, IsFlaky: true}},
+		{"node:failed client:passed confirmation:skipped", 1, Verdict{Outcome: passed, RunIndex: 1, IsFlaky: true}},
 		{"conclusive:failed", 0, Verdict{Outcome: failed}},
 		{"conclusive:failed", 1, Verdict{Outcome: failed, Next: NextRetry}},
 		{"conclusive:failed conclusive:passed", 1, Verdict{Outcome: passed, RunIndex: 1, IsFlaky: true}},

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"allstop/internal/base/filestamp"
+	"allstop/internal/base/filetree"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/userfilecache"
@@ -55,6 +56,8 @@ type JobConfig struct {
 	TestOptions *pb.TestOptions
 	// TemporaryDirectories have no links. The command may create paths in them, although it may not read those that exist.
 	TemporaryDirectories []string
+	// HiddenPaths appear absent, and the command may create them. They have no links among their ancestors. The caller must install no change.
+	HiddenPaths []string
 	// IsLookupOnly is set for a command that runs on the client unless the cache has its result.
 	IsLookupOnly bool
 	// HasClientSlot is set if the client has reserved a core for the command. The node then ends one that recording slows severalfold.
@@ -130,6 +133,9 @@ func (j *Job) EncodeHints() ([]byte, error) {
 			hints.Depfile = node.path
 		}
 	}
+	for _, name := range config.HiddenPaths {
+		j.hidePath(name, addFact)
+	}
 	if config.IsAction {
 		j.hideMemoryTopology(addFact)
 	}
@@ -160,6 +166,15 @@ func (j *Job) EncodeHints() ([]byte, error) {
 		return nil, fmt.Errorf("the facts about its inputs take %d bytes, which exceeds the limit of %d", len(encoded), limits.ValueSize/2)
 	}
 	return encoded, nil
+}
+
+// hidePath shows the clean absolute path name as absent, whatever its kind.
+func (j *Job) hidePath(name string, addFact func(*pathNode, *pb.FileFact)) {
+	if directory, fact := j.server.walkPath(j.server.top, path.Dir(name), j.startTime, addFact); fact.GetKind() == pb.FileKind_FILE_KIND_DIRECTORY {
+		node := directory.getChild(path.Base(name))
+		j.replacedOutputs[node] = true
+		addFact(node, &pb.FileFact{Path: node.path})
+	}
 }
 
 // hideOutput returns the node of output if it has shown that as absent. A command would write through a link, or fail at a directory.
@@ -205,6 +220,8 @@ type Verification struct {
 	// The next six are as in pb.FileReport.
 	IsSignaled, UsedNetwork, HasLeftProcesses, HasYielded, NeedsPrefixMap bool
 	StdoutSize                                                            int
+	// HasDiscardedFailure is as in pb.FileReport.
+	HasDiscardedFailure bool
 
 	server *Server
 	// factIDs is sorted.
@@ -251,6 +268,7 @@ func (j *Job) VerifyReport(encoded []byte) (*Verification, error) {
 	v.Time, v.IsSignaled, v.UsedNetwork = time.Unix(0, j.outputTimeNs), report.IsSignaled, report.UsedNetwork
 	v.HasLeftProcesses, v.NeedsPrefixMap, v.StdoutSize = report.HasLeftProcesses, report.NeedsPrefixMap, int(report.StdoutSize)
 	v.server, v.factIDs, v.HasYielded = j.server, report.FactIds, report.HasYielded
+	v.HasDiscardedFailure = report.HasDiscardedFailure
 	slices.Sort(v.factIDs)
 	return v, nil
 }
@@ -322,6 +340,9 @@ func (j *Job) checkChange(change *pb.FileFact) (fallbackReason string, err error
 	if !path.IsAbs(change.Path) || path.Clean(change.Path) != change.Path || !isValidName(name) || change.Kind > pb.FileKind_FILE_KIND_LINK ||
 		isFile && change.Artifact == nil && change.Content == nil || change.Permissions > 0o777 {
 		return "", fmt.Errorf("the report changes %q to a %v, expected a clean absolute path and a file, directory or link", change.Path, change.Kind)
+	}
+	if slices.ContainsFunc(j.config.HiddenPaths, func(hidden string) bool { return filetree.IsWithin(change.Path, hidden) }) {
+		return "", nil
 	}
 	if resolved := s.findNode(directory); !s.canWrite(resolved, name, j.replacedOutputs[resolved.getChild(name)], j.startTime) && !j.isNewTemporaryPath(change.Path) {
 		return fmt.Sprintf("it wrote to %q, which is outside the directories that it may use on a node", change.Path), nil

@@ -20,12 +20,7 @@ var runtimeKernelFiles = []string{
 // hideMemoryTopology shows the command a kernel without NUMA. The wrapper of each Bazel test runs ps, whose libnuma reads the topology
 // when it is loaded, so no such test could otherwise run on a node.
 func (j *Job) hideMemoryTopology(addFact func(*pathNode, *pb.FileFact)) {
-	s := j.server
-	if directory, fact := s.walkPath(s.top, "/sys/devices/system", j.startTime, addFact); fact.GetKind() == pb.FileKind_FILE_KIND_DIRECTORY {
-		node := directory.getChild("node")
-		j.replacedOutputs[node] = true
-		addFact(node, &pb.FileFact{Path: node.path})
-	}
+	j.hidePath("/sys/devices/system/node", addFact)
 }
 
 // describeKernelFile is describeFile for a regular file below kernelDirectory, whose status says nothing about its content.

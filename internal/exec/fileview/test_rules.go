@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"allstop/internal/base/filestamp"
 	"allstop/internal/base/filetree"
@@ -158,6 +159,26 @@ func (s *Session) CheckTestOutputs() error {
 		}
 		return nil
 	})
+}
+
+// A node adds up to maxCallOverhead to each call that it intercepts. A timeout stands if all calls explain less than 1/overheadDivisor of it.
+const (
+	maxCallOverhead = 100 * time.Microsecond
+	overheadDivisor = 10
+)
+
+// CheckTimeout returns an error if interception may be why a test, which has ended, has exceeded timeout. Only its client can then judge it.
+func (s *Session) CheckTimeout(timeout time.Duration) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// Only a test under --label lacks a private network. A pass on the client would say nothing about its nodes.
+	if !s.getTestOptions().GetHasPrivateNetwork() {
+		return nil
+	}
+	if callCount := max(s.callCount, s.statuses.translationCount); time.Duration(callCount)*maxCallOverhead >= timeout/overheadDivisor {
+		return fmt.Errorf("it timed out after %d file system calls, and a node intercepts each", callCount)
+	}
+	return nil
 }
 
 // isTreeWalk reports whether a test opens a directory with effect as tar does, which fails if the directory changes while it reads the entries.

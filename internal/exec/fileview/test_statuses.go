@@ -41,6 +41,8 @@ type testStatuses struct {
 	// renamedFiles are open, because an overlay without privileges changes the number of a copied file once the kernel has evicted its name.
 	// The values are their first paths.
 	renamedFiles map[*os.File]string
+	// translationCount includes the calls of fstat, which name no path.
+	translationCount int
 }
 
 func newTestStatuses() *testStatuses {
@@ -165,6 +167,7 @@ func (s *Session) runTranslation(translate func() error) error {
 	if err := cmp.Or(s.failure, s.ctx.Err()); err != nil || s.statuses == nil {
 		return err
 	}
+	s.statuses.translationCount++
 	err := translate()
 	if err != nil && s.ctx.Err() == nil {
 		s.failCommand(err)

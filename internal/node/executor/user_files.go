@@ -68,6 +68,7 @@ func (e *Executor) runOnUserFiles(ctx context.Context, job *Job) (*pb.CommandRes
 	}
 	report.HasLeftProcesses, report.StdoutSize = run.hasLeftProcesses, uint32(len(result.Stdout))
 	report.HasYielded = run.hasYielded && result.ExitCode == 0
+	report.HasDiscardedFailure = job.keepsSlots
 	result.Stdout, result.Stderr, result.Report = append(result.Stdout, result.Stderr...), nil, userfilecache.EncodeMessage(report)
 	return result, nil
 }
@@ -150,6 +151,11 @@ func (e *Executor) storeUserChanges(ctx context.Context, job *Job, process *comm
 	}
 	if err := run.session.CheckTestOutputs(); err != nil {
 		return err
+	}
+	if result.TimedOut {
+		if err := run.session.CheckTimeout(time.Duration(job.Request.TimeoutNs)); err != nil {
+			return err
+		}
 	}
 	run.outputs, err = run.action.StoreOutputs(run.session, slices.Concat(result.Stdout, result.Stderr), e.storeFile)
 	// A command whose files the node has removed has not succeeded.
