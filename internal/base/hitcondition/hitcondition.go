@@ -32,22 +32,23 @@ func ParseCondition(text string) (Condition, error) {
 	return Condition{}, fmt.Errorf("hit condition %q is invalid: expected a count, optionally after ==, !=, <, <=, > or >=, or a positive count after %%", text)
 }
 
-// IsSatisfied reports whether the pass with number passCount hits.
-func (c Condition) IsSatisfied(passCount uint64) bool {
+// CountSatisfied returns the number of passes from 1 to passCount that hit.
+func (c Condition) CountSatisfied(passCount uint64) uint64 {
+	below, atMost := min(passCount, max(c.operand, 1)-1), min(passCount, c.operand)
 	switch c.operator {
 	case "!=":
-		return passCount != c.operand
+		return passCount - (atMost - below)
 	case "<":
-		return passCount < c.operand
+		return below
 	case "<=":
-		return passCount <= c.operand
+		return atMost
 	case ">":
-		return passCount > c.operand
+		return passCount - atMost
 	case ">=":
-		return passCount >= c.operand
+		return passCount - below
 	case "%":
-		return passCount%c.operand == 0
+		return passCount / c.operand
 	default:
-		return passCount == c.operand
+		return atMost - below
 	}
 }

@@ -15,7 +15,7 @@ func TestConditionSelectsPasses(t *testing.T) {
 		require.NoError(t, err)
 		var passes []uint64
 		for pass := uint64(1); pass <= 4; pass++ {
-			if condition.IsSatisfied(pass) {
+			if condition.CountSatisfied(pass) > condition.CountSatisfied(pass-1) {
 				passes = append(passes, pass)
 			}
 		}
@@ -40,6 +40,6 @@ func FuzzParse(f *testing.F) {
 		}
 		canonical, err := ParseCondition(fmt.Sprint(condition.operator, " ", condition.operand))
 		require.NoError(t, err)
-		require.Equal(t, condition.IsSatisfied(passCount), canonical.IsSatisfied(passCount))
+		require.Equal(t, condition.CountSatisfied(passCount), canonical.CountSatisfied(passCount))
 	})
 }

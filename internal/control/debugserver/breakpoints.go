@@ -28,7 +28,7 @@ type activeBreakpoint struct {
 	passCount   uint64
 	shardPasses map[uint32]*shardPasses
 	// dueHitCount is the number of passes up to passCount that meet the condition, less those that were answered so. It is not
-	// zero only if the last answers of an earlier term have reached some shards and not others.
+	// zero only if the last answers of an earlier term have reached some shards and not others, or passes arrive out of order.
 	dueHitCount int64
 	// problems has the problem of each status that has been published.
 	problems []string

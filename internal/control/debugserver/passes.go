@@ -1,7 +1,7 @@
 package debugserver
 
 import (
-	"slices"
+	"maps"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
@@ -10,14 +10,33 @@ import (
 // This file counts the passes of breakpoints with a hit condition. Each shard numbers its passes in its event log. The count is
 // the sum over all shards, so a repeated request counts once, and a successor gets the count from the shards.
 
-// maxSatisfiedCount bounds the answers that are kept for a shard. A recovery repeats only the passes whose answers it had not logged.
-const maxSatisfiedCount = 4096
+const (
+	// maxOrdinal bounds the passes of one breakpoint in one shard, so that no sum overflows. A million passes a second reach it in 12 days.
+	maxOrdinal = 1 << 40
+	// keptOrdinalCount is the number of a shard's last passes whose answers are kept. A shard repeats only a pass whose answer it has not
+	// committed. That is one for each of limits.LiveThreadCount threads, and those in the backlog of its event log, which is smaller.
+	keptOrdinalCount = 1 << 22
+	bitsPerWord      = 64
+)
 
 // shardPasses are the passes of one breakpoint in one shard.
 type shardPasses struct {
 	count uint64
-	// satisfied holds, in ascending order, the last ordinals that met the hit condition.
-	satisfied []uint64
+	// satisfiedWords is a sparse bit set of the ordinals that were answered as satisfied.
+	satisfiedWords map[uint64]uint64
+}
+
+func (p *shardPasses) isSatisfied(ordinal uint64) bool {
+	return p.satisfiedWords[ordinal/bitsPerWord]>>(ordinal%bitsPerWord)&1 != 0
+}
+
+func (p *shardPasses) isKept(ordinal uint64) bool { return ordinal+keptOrdinalCount > p.count }
+
+func (p *shardPasses) markSatisfied(ordinal uint64) {
+	p.satisfiedWords[ordinal/bitsPerWord] |= 1 << (ordinal % bitsPerWord)
+	if len(p.satisfiedWords) > 2*keptOrdinalCount/bitsPerWord {
+		maps.DeleteFunc(p.satisfiedWords, func(index, _ uint64) bool { return !p.isKept((index + 1) * bitsPerWord) })
+	}
 }
 
 // hitCountRequest is a request that waits for the counts of an earlier term.
@@ -28,7 +47,7 @@ type hitCountRequest struct {
 
 func (b *activeBreakpoint) getPasses(shard uint32) *shardPasses {
 	if b.shardPasses[shard] == nil {
-		b.shardPasses[shard] = &shardPasses{}
+		b.shardPasses[shard] = &shardPasses{satisfiedWords: map[uint64]uint64{}}
 	}
 	return b.shardPasses[shard]
 }
@@ -37,11 +56,8 @@ func (b *activeBreakpoint) getPasses(shard uint32) *shardPasses {
 func (s *Server) AddPassCounts(events *pb.ShardEvents) {
 	for id, count := range events.AnsweredPassCounts {
 		if breakpoint := s.breakpoints[id]; breakpoint != nil && breakpoint.shardPasses[events.Shard] == nil {
-			breakpoint.getPasses(events.Shard).count = count
-			for range count {
-				breakpoint.advancePassCount()
-			}
-			breakpoint.dueHitCount -= int64(events.SatisfiedPassCounts[id])
+			breakpoint.advancePassCount(breakpoint.getPasses(events.Shard), min(count, maxOrdinal))
+			breakpoint.dueHitCount -= int64(min(events.SatisfiedPassCounts[id], maxOrdinal))
 		}
 	}
 }
@@ -67,22 +83,25 @@ func (s *Server) answerRequest(node ids.Node, request *pb.HitCountRequest, isSat
 	s.sendFrame(node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_HitCountResponse{HitCountResponse: &pb.HitCountResponse{Id: request.Id, Satisfied: isSatisfied}}})
 }
 
-func (b *activeBreakpoint) advancePassCount() {
-	if b.passCount++; b.hitCondition.IsSatisfied(b.passCount) {
-		b.dueHitCount++
+// advancePassCount counts the passes of a shard up to ordinal.
+func (b *activeBreakpoint) advancePassCount(passes *shardPasses, ordinal uint64) {
+	if ordinal > passes.count {
+		previousCount := b.passCount
+		b.passCount, passes.count = b.passCount+ordinal-passes.count, ordinal
+		b.dueHitCount += int64(b.hitCondition.CountSatisfied(b.passCount) - b.hitCondition.CountSatisfied(previousCount))
 	}
 }
 
-// countPass counts the shard's passes up to ordinal, and reports whether that one meets the hit condition.
+// countPass counts the shard's passes up to ordinal, and reports whether that one hits. After a recovery or a failover, the passes of
+// a shard arrive in any order. A hit that is due then goes to the first that has none, so the number of hits is exact.
 func (b *activeBreakpoint) countPass(shard uint32, ordinal uint64) bool {
-	passes := b.getPasses(shard)
-	for passes.count < ordinal {
-		passes.count++
-		if b.advancePassCount(); b.dueHitCount > 0 {
-			b.dueHitCount--
-			passes.satisfied = append(passes.satisfied[max(len(passes.satisfied)-maxSatisfiedCount+1, 0):], passes.count)
-		}
+	if ordinal == 0 || ordinal > maxOrdinal {
+		return false
 	}
-	_, isSatisfied := slices.BinarySearch(passes.satisfied, ordinal)
-	return isSatisfied
+	passes := b.getPasses(shard)
+	if b.advancePassCount(passes, ordinal); b.dueHitCount > 0 && passes.isKept(ordinal) && !passes.isSatisfied(ordinal) {
+		b.dueHitCount--
+		passes.markSatisfied(ordinal)
+	}
+	return passes.isSatisfied(ordinal)
 }

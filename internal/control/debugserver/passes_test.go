@@ -1,7 +1,11 @@
 package debugserver_test
 
 import (
+	"math"
+	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,5 +39,57 @@ func TestRemovedLogpointKeepsItsLastMessages(t *testing.T) {
 		require.NoError(t, err)
 		h.admitLines([]*pb.LogLine{{Sequence: 1, LogpointId: ids[0], Text: []byte("x")}})
 		require.Equal(t, []string{"running 0", "logpoint x, lines to 1"}, a.readEvents())
+	})
+}
+
+// countPasses sends a request for each ordinal from shard 1, and returns the number of hits.
+func (h *harness) countPasses(breakpointID uint32, ordinals ...uint64) (hitCount int) {
+	h.modifyState(func() { h.nodes[1].hitAnswers = nil })
+	h.loop.RunEvent(func() {
+		for _, ordinal := range ordinals {
+			request := &pb.HitCountRequest{BreakpointId: breakpointID, Shard: 1, Ordinal: ordinal}
+			h.server.HandleFrame("node-1", &pb.NodeFrame{Kind: &pb.NodeFrame_HitCountRequest{HitCountRequest: request}}, time.Now())
+		}
+	})
+	synctest.Wait()
+	require.Len(h.t, h.nodes[1].hitAnswers, len(ordinals))
+	return len(slices.DeleteFunc(h.nodes[1].hitAnswers, func(isHit bool) bool { return !isHit }))
+}
+
+func TestRecoveredShardGetsAllItsHitsAgainInAnyOrder(t *testing.T) {
+	runTest(t, nil, func(t *testing.T, h *harness) {
+		h.attachSession("ada", "a")
+		ids, err := h.setBreakpoints("a", &pb.Breakpoint{Function: "main", HitCondition: "% 2"})
+		require.NoError(t, err)
+		ordinals := make([]uint64, 20_000)
+		for index := range ordinals {
+			ordinals[index] = uint64(index + 1)
+		}
+		require.Equal(t, 9000, h.countPasses(ids[0], ordinals[:18_000]...))
+		slices.Reverse(ordinals)
+		require.Equal(t, 10_000, h.countPasses(ids[0], ordinals...))
+	})
+}
+
+// The shard has logged the answer to pass 3, but not those to passes 1 and 2.
+func TestSuccessorAnswersPassesBelowTheLastAnsweredOne(t *testing.T) {
+	runTest(t, nil, func(t *testing.T, h *harness) {
+		h.attachSession("ada", "a")
+		ids, err := h.setBreakpoints("a", &pb.Breakpoint{Function: "main", HitCondition: ">= 1"})
+		require.NoError(t, err)
+		h.loop.RunEvent(func() {
+			h.server.AddPassCounts(&pb.ShardEvents{Shard: 1, AnsweredPassCounts: map[uint32]uint64{ids[0]: 3}, SatisfiedPassCounts: map[uint32]uint64{ids[0]: 1}})
+		})
+		require.Equal(t, 2, h.countPasses(ids[0], 1, 2))
+	})
+}
+
+func TestHugePassCountsTakeConstantTime(t *testing.T) {
+	runTest(t, nil, func(t *testing.T, h *harness) {
+		h.attachSession("ada", "a")
+		ids, err := h.setBreakpoints("a", &pb.Breakpoint{Function: "main", HitCondition: ">= 1"})
+		require.NoError(t, err)
+		h.loop.RunEvent(func() { h.server.AddPassCounts(&pb.ShardEvents{AnsweredPassCounts: map[uint32]uint64{ids[0]: math.MaxUint64}}) })
+		require.Equal(t, 1, h.countPasses(ids[0], math.MaxUint64, 1<<39))
 	})
 }
