@@ -56,6 +56,20 @@ func TestSimulation(t *testing.T) {
 		}
 	})
 
+	t.Run("FaultsChangeNoStop", func(t *testing.T) {
+		t.Parallel()
+		differential, totals := runOptions{binaryPath: binaryPath, scheduleCount: 1, extraArguments: []string{"--differential"}}, map[string]int{}
+		differential.runSeeds(t.Context(), 1, 8, *parallelCount, func(result seedResult) {
+			assert.Empty(t, result.Violation, "replay with: go run ./test/simulation --verbose --differential --schedules 1 --seed %d", result.seed)
+			for key, count := range result.Counts {
+				totals[key] += count
+			}
+		})
+		for _, key := range []string{"check: same stop", "check: stop of over 32 shards", "fault: kill", "fault: drain", "fault: departure", "failovers"} {
+			assert.Positive(t, totals[key], "count of %q", key)
+		}
+	})
+
 	t.Run("FindsStopBeforeShardState", func(t *testing.T) {
 		patches, err := findMutantPatches("stop-before-shard-state")
 		require.NoError(t, err)

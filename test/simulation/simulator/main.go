@@ -20,6 +20,7 @@ var (
 	failureInterval = flag.Int("failure-interval", 4, "one in this many schedules has a failure")
 	lastingKind     = flag.String("lasting", "", "kind of every failure, which then lasts 45 s")
 	hasGroups       = flag.Bool("groups", false, "every failure is that of two nodes, a zone or all spot nodes")
+	isDifferential  = flag.Bool("differential", false, "each schedule debugs one program without and with faults")
 	heapGrowthSize  = flag.Uint64("heap-growth", 96<<20, "bytes of allocation between garbage collections")
 	isVerbose       = flag.Bool("verbose", false, "also log every effect of every thread")
 
@@ -35,6 +36,10 @@ func main() {
 		os.Exit(2)
 	}
 	slog.SetDefault(slog.New(logHandler{}))
+	if *isDifferential {
+		compareSessions(startPool(clientHost))
+		exitWithReport("")
+	}
 	installWorkload()
 	d := &driver{pool: startPool(clientHost), failureInterval: *failureInterval}
 	for counts[report.Schedules] < *scheduleCount {
