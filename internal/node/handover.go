@@ -182,7 +182,6 @@ func (b *build) tryFreeze(host *shardHost) {
 	for _, t := range host.threads {
 		// A replay that is still under way must end at the position in the image.
 		b.replays.setAwaited(t, false)
-		t.recordHit()
 		t.recordPosition()
 		if command := t.recordCommand(); command != nil {
 			frozen.Commands[uint32(t.id)] = command

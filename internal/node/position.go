@@ -39,7 +39,7 @@ func (t *thread) recordPositionIn(activity pb.Activity) {
 	}
 }
 
-// recordPosition makes a replay of t end at its present safe point, if it is at one. A hit that the log lacks must be repeated instead.
+// recordPosition makes a replay of t end at its present safe point, if it is at one.
 func (t *thread) recordPosition() {
 	switch {
 	case t.isAtLoggedPosition():
@@ -47,7 +47,7 @@ func (t *thread) recordPosition() {
 			record := &pb.PositionRecord{Position: t.image.Position, Wait: &pb.ThreadWait{Activity: pb.Activity_ACTIVITY_CODE}}
 			t.host.applyEffects(t.host.shard.RecordPosition(t.id, record))
 		}
-	case !t.isPositionRecorded && t.task.GetStatus() != scheduler.Active && (t.hit == nil || !t.isHitUnrecorded):
+	case !t.isPositionRecorded && t.task.GetStatus() != scheduler.Active:
 		t.recordPositionIn(t.activity)
 		t.isPositionRecorded = true
 	}

@@ -39,11 +39,6 @@ func (b *build) DescribeState(report *pb.Report) {
 		report.CoalescingLimit = max(report.CoalescingLimit, pb.CoalescingLimit_COALESCING_LIMIT_TIME)
 	}
 	b.schedulePositions()
-	for _, hit := range report.Hits {
-		if t := b.threads[ids.Thread(hit.Thread)]; t != nil {
-			t.recordHit()
-		}
-	}
 }
 
 func (t *thread) newReport() *pb.ThreadReport {
@@ -68,6 +63,10 @@ func (t *thread) newReport() *pb.ThreadReport {
 		t.describePosition(report)
 	case stackFromInterpreter:
 		report.Frames, report.Blocked, report.WaitsForSlot, report.WaitsFor = t.getFrames(), t.isBlocked, t.waitsForSlot(), t.listAwaitedThreads()
+	}
+	if t.image.IsFailureTrapped {
+		// A failure before the first statement or after the last has no position in the log.
+		report.Activity = pb.Activity_ACTIVITY_FAILED
 	}
 	return report
 }

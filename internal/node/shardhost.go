@@ -55,6 +55,8 @@ type shardHost struct {
 	commitWaiters []commitWaiter
 	// lastOutputIndex is the last record that the text of a hit may depend on.
 	lastOutputIndex uint64
+	// lastHitIndex is the record of the last hit.
+	lastHitIndex uint64
 
 	threads map[ids.Thread]*thread
 	trace   *trace.Recorder
@@ -181,10 +183,8 @@ func (h *shardHost) close() {
 	if h.writer != nil {
 		h.writer.Close()
 	}
+	h.set.withdrawHits(h)
 	for _, t := range h.threads {
-		if t.hit != nil {
-			t.hit.IsWithdrawn = true
-		}
 		t.close()
 	}
 	h.set.link.cancelRequirements(h.id)

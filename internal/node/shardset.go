@@ -36,6 +36,8 @@ type shardServices struct {
 	followHandover func(host *shardHost, record *pb.Handover)
 	// inheritStop is called when a shard that was handed over starts.
 	inheritStop func(host *shardHost, frozen *pb.FrozenShard)
+	// withdrawHits is called before the threads of host close.
+	withdrawHits func(host *shardHost)
 	// isStopOrdered reports whether the coordinator's last directive was to stop.
 	isStopOrdered func() bool
 	// notifyCommit is called after a shard has committed records and released their effects.

@@ -1,108 +1,17 @@
 package node
 
 import (
-	"cmp"
-	"encoding/binary"
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
-	"allstop/internal/language/interpreter"
 	"allstop/internal/net/mesh"
 	"allstop/internal/node/gate"
 	"allstop/internal/stop/epoch"
 )
 
-// This file connects the threads and shards of a build to its gate. With report.go, it implements gate.Host.
-
-// minLazyHitShardCount is the size of a build from which hits are not committed at once. In a smaller one that commit costs the stop
-// nothing, and saves the first request for variables its wait.
-const minLazyHitShardCount = 32
-
-// HandleTrap parks the thread at a hit until the epoch that publishes the hit has ended.
-func (t *threadRun) HandleTrap(trap interpreter.Trap) {
-	b := t.build
-	b.Lock()
-	defer b.Unlock()
-	activity := pb.Activity_ACTIVITY_CODE
-	if trap.Reason == pb.HitReason_HIT_REASON_FAILURE {
-		if t.crashes.isShown && b.stepper != t.thread {
-			return
-		}
-		activity = pb.Activity_ACTIVITY_FAILED
-	}
-	hit := &pb.Hit{Thread: t.image.Info.Id, Reason: trap.Reason, BreakpointIds: trap.BreakpointIDs, Text: trap.Text}
-	if trap.CompletesStep {
-		if t.stepID == entryStepID {
-			hit.Reason = pb.HitReason_HIT_REASON_ENTRY
-		} else {
-			hit.StepId = t.stepID
-		}
-		// An interrupted thread has no hit, so its end or its next run completes the step.
-		if b.stepper == t.thread && !t.isInterrupted() {
-			b.stepper = nil
-		}
-	}
-	if trap.Reason == pb.HitReason_HIT_REASON_BREAKPOINT && !trap.CompletesStep {
-		point, _ := t.interpreter.GetExecutionPoint().MarshalVT() // The generated encoder has no failure path.
-		// An execution point is unique only within one run of the interpreter.
-		hit.PositionId = xxhash.Sum64(binary.AppendUvarint(binary.AppendUvarint(point, uint64(t.image.Attempt)), t.image.ContinuationCount))
-	}
-	if !t.isInterrupted() {
-		t.hit, t.isHitUnrecorded = hit, true
-		t.addHit(hit)
-	}
-	_ = t.passGate(activity)
-}
-
-// repeatHit gives a recovered thread the hit that its event log has. The replay need not have ended.
-func (t *thread) repeatHit() {
-	if earlier := t.image.UnconsumedHit; t.mustRepeatHit && earlier != nil && !t.isInterrupted() {
-		t.hit = &pb.Hit{Thread: earlier.Thread, Reason: earlier.Reason, BreakpointIds: earlier.BreakpointIds, Text: earlier.Text}
-		t.hit.StepId, t.hit.PositionId, t.hit.FirstId = earlier.StepId, earlier.PositionId, cmp.Or(earlier.FirstId, earlier.Id)
-		t.addHit(t.hit)
-	}
-	t.mustRepeatHit = false
-}
-
-// recordHit writes the thread's hit to the event log, so that the coordinator recognizes its repetition after a recovery.
-// It is called only when a report includes the hit. If the node fails before that, the recovered thread hits anew.
-func (t *thread) recordHit() {
-	if t.hit != nil && t.isHitUnrecorded && !t.isInterrupted() {
-		t.isHitUnrecorded = false
-		// A recovery cancels a step. It repeats the hit of a failure only if the replay fails too, which one for memory does not.
-		repeated, record := t.hit, t.newPositionRecord(t.activity)
-		if repeated.Reason == pb.HitReason_HIT_REASON_STEP ||
-			repeated.Reason == pb.HitReason_HIT_REASON_FAILURE && record.Position.GetKind() != pb.ExecutionPoint_KIND_FAILURE {
-			repeated = nil
-		}
-		t.host.applyEffects(t.host.shard.RecordTrap(t.id, record, repeated))
-		// The commits of a storm would compete with the reports of a large build. They can wait for the log's own timer, as long as
-		// a recovery would find the thread and repeat no other hit than this one, which the coordinator recognizes.
-		if t.hit.PositionId == 0 || !t.host.shard.IsCommitted(t.anchorIndex) || len(t.build.shards.table) < minLazyHitShardCount {
-			t.host.writer.FlushEntries()
-		}
-		t.anchorIndex = t.host.shard.GetLastIndex()
-	}
-}
-
-// addHit begins a stop for a hit of t.
-func (t *thread) addHit(hit *pb.Hit) {
-	if hit.Text != "" {
-		for host := range t.build.shards.iterateRunningHosts {
-			// The text can quote any value, so the report waits until every shard has committed its records.
-			host.holdReport()
-		}
-	}
-	var wakerShard *uint32
-	if t.waker.isSet && hit.StepId == 0 {
-		wakerShard = new(uint32(t.waker.shard))
-	}
-	t.build.gate.AddHit(hit, wakerShard)
-}
+// This file connects the threads and shards of a build to its gate. With report.go and hits.go, it implements gate.Host.
 
 func (b *build) applyDirective(term ids.Term, directive *pb.Directive, receiveTime time.Time) {
 	stepper := b.threads[ids.Thread(directive.Step.GetThread())]

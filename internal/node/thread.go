@@ -57,10 +57,8 @@ type thread struct {
 
 	// hit is the unconsumed hit that holds the thread.
 	hit *pb.Hit
-	// isHitUnrecorded is set until the event log has hit. mustRepeatHit is set while only the event log has it.
-	isHitUnrecorded, mustRepeatHit bool
-	// anchorIndex is that of the record of the thread's last hit, or else of one that follows its start.
-	anchorIndex uint64
+	// mustRepeatHit is set while only the event log has hit.
+	mustRepeatHit bool
 	// isPassConcurrent is set while the coordinator counts a pass that the thread has made in its first time slice since a wakeup.
 	isPassConcurrent bool
 	// stepID is the last debugger step that the thread has begun.
@@ -97,7 +95,7 @@ type thread struct {
 func (b *build) startThread(host *shardHost, image *pb.ThreadImage, isRecovered bool) {
 	t := &thread{
 		build: b, host: host, id: shard.GetThreadID(image), image: image,
-		isArriving: true, activity: pb.Activity_ACTIVITY_QUEUED, anchorIndex: host.shard.GetLastIndex(),
+		isArriving: true, activity: pb.Activity_ACTIVITY_QUEUED, stepID: image.PassedStepId,
 	}
 	t.catchUp.isRecovered, t.mustRepeatHit = isRecovered, image.UnconsumedHit != nil
 	t.task = b.scheduler.NewTask(t.runGoroutine, t.wakeIfRunnable)
@@ -216,8 +214,9 @@ func (t *thread) checkCrashCount() error {
 func (t *thread) failWithoutRunning(reason string) *pb.ThreadResult {
 	if t.build.breakpoints.GetStopOnFailure() {
 		t.setState(stateQueued)
-		t.hit = &pb.Hit{Thread: t.image.Info.Id, Reason: pb.HitReason_HIT_REASON_FAILURE, Text: reason}
-		t.addHit(t.hit)
+		if !t.image.IsFailureTrapped {
+			t.holdAtHit(&pb.Hit{Thread: t.image.Info.Id, Reason: pb.HitReason_HIT_REASON_FAILURE, Text: reason}, pb.Activity_ACTIVITY_FAILED)
+		}
 		if t.passGate(pb.Activity_ACTIVITY_FAILED) != nil {
 			return nil
 		}
@@ -259,6 +258,7 @@ func (t *thread) endWithResult(result *pb.ThreadResult) {
 	if step := b.participant.GetStep(); t.isSubjectOfStep(step) {
 		b.stepper = nil
 		t.addHit(&pb.Hit{Thread: t.image.Info.Id, Reason: pb.HitReason_HIT_REASON_STEP_ENDED, StepId: step.Id, Text: result.Error})
+		t.host.commitHit()
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"allstop/test/harness/e2e"
 )
 
-// In a build of this size, the nodes usually die before their logs have the hits.
+// The nodes die at once, so only a commit that precedes the stop keeps their hits.
 func TestHitsOfALargeBuildAreNotRepeatedAfterARecovery(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	const threadCount = 64

@@ -741,6 +741,8 @@ type GateStatus struct {
 	ClockNs  int64  `protobuf:"varint,5,opt,name=clock_ns,json=clockNs" json:"clock_ns,omitempty"`
 	HasHits  bool   `protobuf:"varint,6,opt,name=has_hits,json=hasHits" json:"has_hits,omitempty"`
 	HasStep  bool   `protobuf:"varint,7,opt,name=has_step,json=hasStep" json:"has_step,omitempty"`
+	// With has_step: the id of that step.
+	StepId uint64 `protobuf:"varint,10,opt,name=step_id,json=stepId" json:"step_id,omitempty"`
 	// The directive to run has arrived late, and the gate stays closed until the coordinator repeats it.
 	NeedsClockReading bool `protobuf:"varint,8,opt,name=needs_clock_reading,json=needsClockReading" json:"needs_clock_reading,omitempty"`
 	// The highest epoch of any directive to run or to step.
@@ -829,6 +831,13 @@ func (x *GateStatus) GetHasStep() bool {
 		return x.HasStep
 	}
 	return false
+}
+
+func (x *GateStatus) GetStepId() uint64 {
+	if x != nil {
+		return x.StepId
+	}
+	return 0
 }
 
 func (x *GateStatus) GetNeedsClockReading() bool {
@@ -1000,9 +1009,6 @@ type Hit struct {
 	TimeUnixNs int64  `protobuf:"varint,7,opt,name=time_unix_ns,json=timeUnixNs" json:"time_unix_ns,omitempty"`
 	// Set if a recovered thread repeats a hit that no directive had consumed: the id that it had at first.
 	FirstId uint64 `protobuf:"varint,8,opt,name=first_id,json=firstId" json:"first_id,omitempty"`
-	// For a breakpoint in Starlark: a hash of the thread's attempt, continuation count and execution point. A thread that is recovered from a log
-	// without this hit has the same value when it gets there again.
-	PositionId uint64 `protobuf:"fixed64,9,opt,name=position_id,json=positionId" json:"position_id,omitempty"`
 	// Set if a thread of the thread's command has hit.
 	Native *NativeHit `protobuf:"bytes,30,opt,name=native" json:"native,omitempty"`
 	// Set once the thread's shard has left the node. If the shard returns, its thread is no longer at this hit.
@@ -1093,13 +1099,6 @@ func (x *Hit) GetTimeUnixNs() int64 {
 func (x *Hit) GetFirstId() uint64 {
 	if x != nil {
 		return x.FirstId
-	}
-	return 0
-}
-
-func (x *Hit) GetPositionId() uint64 {
-	if x != nil {
-		return x.PositionId
 	}
 	return 0
 }
@@ -2579,7 +2578,7 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x05depth\x18\x02 \x01(\rR\x05depth\x12\x1d\n" +
 	"\n" +
 	"site_count\x18\x03 \x01(\x04R\tsiteCount\x12-\n" +
-	"\x12continuation_count\x18\x04 \x01(\x04R\x11continuationCount\"\xf9\x04\n" +
+	"\x12continuation_count\x18\x04 \x01(\x04R\x11continuationCount\"\x92\x05\n" +
 	"\n" +
 	"GateStatus\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12$\n" +
@@ -2588,7 +2587,9 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\trun_count\x18\x04 \x01(\x04R\brunCount\x12\x19\n" +
 	"\bclock_ns\x18\x05 \x01(\x03R\aclockNs\x12\x19\n" +
 	"\bhas_hits\x18\x06 \x01(\bR\ahasHits\x12\x19\n" +
-	"\bhas_step\x18\a \x01(\bR\ahasStep\x12.\n" +
+	"\bhas_step\x18\a \x01(\bR\ahasStep\x12\x17\n" +
+	"\astep_id\x18\n" +
+	" \x01(\x04R\x06stepId\x12.\n" +
 	"\x13needs_clock_reading\x18\b \x01(\bR\x11needsClockReading\x12\x1f\n" +
 	"\vended_epoch\x18\t \x01(\x04R\n" +
 	"endedEpoch\x12`\n" +
@@ -2608,7 +2609,7 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"wakerShardJ\x04\b\x04\x10\x05\"V\n" +
 	"\vStepBlocked\x12\x17\n" +
 	"\astep_id\x18\x01 \x01(\x04R\x06stepId\x12.\n" +
-	"\x06origin\x18\x02 \x01(\v2\x16.allstop.v1.StepOriginR\x06origin\"\xe0\x02\n" +
+	"\x06origin\x18\x02 \x01(\v2\x16.allstop.v1.StepOriginR\x06origin\"\xc5\x02\n" +
 	"\x03Hit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06thread\x18\x02 \x01(\rR\x06thread\x12-\n" +
@@ -2618,11 +2619,10 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\astep_id\x18\x06 \x01(\x04R\x06stepId\x12 \n" +
 	"\ftime_unix_ns\x18\a \x01(\x03R\n" +
 	"timeUnixNs\x12\x19\n" +
-	"\bfirst_id\x18\b \x01(\x04R\afirstId\x12\x1f\n" +
-	"\vposition_id\x18\t \x01(\x06R\n" +
-	"positionId\x12-\n" +
+	"\bfirst_id\x18\b \x01(\x04R\afirstId\x12-\n" +
 	"\x06native\x18\x1e \x01(\v2\x15.allstop.v1.NativeHitR\x06native\x12!\n" +
-	"\fis_withdrawn\x18Z \x01(\bR\visWithdrawn\"\xb4\x01\n" +
+	"\fis_withdrawn\x18Z \x01(\bR\visWithdrawnJ\x04\b\t\x10\n" +
+	"\"\xb4\x01\n" +
 	"\tNativeHit\x12\x10\n" +
 	"\x03tid\x18\x01 \x01(\rR\x03tid\x12/\n" +
 	"\x06frames\x18\x02 \x03(\v2\x17.allstop.v1.NativeFrameR\x06frames\x125\n" +

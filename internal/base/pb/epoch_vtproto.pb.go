@@ -407,6 +407,11 @@ func (m *GateStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xc2
 		}
 	}
+	if m.StepId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StepId))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.EndedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndedEpoch))
 		i--
@@ -624,12 +629,6 @@ func (m *Hit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
-	}
-	if m.PositionId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PositionId))
-		i--
-		dAtA[i] = 0x49
 	}
 	if m.FirstId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstId))
@@ -2171,6 +2170,9 @@ func (m *GateStatus) SizeVT() (n int) {
 	if m.EndedEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndedEpoch))
 	}
+	if m.StepId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StepId))
+	}
 	if len(m.AnsweredPassCounts) > 0 {
 		for k, v := range m.AnsweredPassCounts {
 			_ = k
@@ -2264,9 +2266,6 @@ func (m *Hit) SizeVT() (n int) {
 	}
 	if m.FirstId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstId))
-	}
-	if m.PositionId != 0 {
-		n += 9
 	}
 	if m.Native != nil {
 		l = m.Native.SizeVT()
@@ -3823,6 +3822,25 @@ func (m *GateStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StepId", wireType)
+			}
+			m.StepId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StepId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredPassCounts", wireType)
@@ -4528,16 +4546,6 @@ func (m *Hit) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 9:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PositionId", wireType)
-			}
-			m.PositionId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.PositionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Native", wireType)

@@ -28,7 +28,6 @@ func (m *Hit) CloneVT() *Hit {
 	r.StepId = m.StepId
 	r.TimeUnixNs = m.TimeUnixNs
 	r.FirstId = m.FirstId
-	r.PositionId = m.PositionId
 	r.Native = m.Native.CloneVT()
 	r.IsWithdrawn = m.IsWithdrawn
 	if rhs := m.BreakpointIds; rhs != nil {
@@ -326,9 +325,6 @@ func (this *Hit) EqualVT(that *Hit) bool {
 		return false
 	}
 	if this.FirstId != that.FirstId {
-		return false
-	}
-	if this.PositionId != that.PositionId {
 		return false
 	}
 	if !this.Native.EqualVT(that.Native) {

@@ -784,13 +784,17 @@ type ThreadImage struct {
 	IsLastCommandOnClient bool `protobuf:"varint,144,opt,name=is_last_command_on_client,json=isLastCommandOnClient" json:"is_last_command_on_client,omitempty"`
 	// The hit at position, until a directive has consumed it. A recovered thread repeats it.
 	UnconsumedHit *Hit `protobuf:"bytes,60,opt,name=unconsumed_hit,json=unconsumedHit" json:"unconsumed_hit,omitempty"`
+	// Set from the hit of the thread's failure until a new attempt, so that no other node stops for that failure again.
+	IsFailureTrapped bool `protobuf:"varint,64,opt,name=is_failure_trapped,json=isFailureTrapped" json:"is_failure_trapped,omitempty"`
+	// The last debugger step that the thread has passed on to a child.
+	PassedStepId uint64 `protobuf:"varint,65,opt,name=passed_step_id,json=passedStepId" json:"passed_step_id,omitempty"`
 	// The passes since the thread's last step that have the highest site count.
 	Passes []*BreakpointPass `protobuf:"bytes,61,rep,name=passes" json:"passes,omitempty"`
 	// The crashes at which debuggers have stopped in the command that follows the last step: for each cause, the one with the highest count.
 	ShownCrashes []*NativeCrash `protobuf:"bytes,63,rep,name=shown_crashes,json=shownCrashes" json:"shown_crashes,omitempty"`
 	// Set from a debugger's restart until the new attempt.
 	IsRestartRequested bool `protobuf:"varint,62,opt,name=is_restart_requested,json=isRestartRequested" json:"is_restart_requested,omitempty"`
-	// Set from a reported hit until the thread has run a command or begins a new attempt. That command bypasses the action cache.
+	// Set from a hit until the thread has run a command or begins a new attempt. That command bypasses the action cache.
 	HasHitSinceCommand bool `protobuf:"varint,70,opt,name=has_hit_since_command,json=hasHitSinceCommand" json:"has_hit_since_command,omitempty"`
 	// By sender: the sequence of the last message that has reached the mailbox. Kept only if the thread has moved or still can.
 	AcceptedSequences map[uint32]uint64 `protobuf:"bytes,80,rep,name=accepted_sequences,json=acceptedSequences" json:"accepted_sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -1012,6 +1016,20 @@ func (x *ThreadImage) GetUnconsumedHit() *Hit {
 		return x.UnconsumedHit
 	}
 	return nil
+}
+
+func (x *ThreadImage) GetIsFailureTrapped() bool {
+	if x != nil {
+		return x.IsFailureTrapped
+	}
+	return false
+}
+
+func (x *ThreadImage) GetPassedStepId() uint64 {
+	if x != nil {
+		return x.PassedStepId
+	}
+	return 0
 }
 
 func (x *ThreadImage) GetPasses() []*BreakpointPass {
@@ -2934,7 +2952,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"endClockNs\"8\n" +
 	"\x06Credit\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\rR\breceiver\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xa5\x10\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xf9\x10\n" +
 	"\vThreadImage\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12'\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12-\n" +
@@ -2965,7 +2983,9 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x11client_call_count\x18) \x01(\x04R\x0fclientCallCount\x12?\n" +
 	"\x10open_client_call\x18* \x01(\x0e2\x15.allstop.v1.OperationR\x0eopenClientCall\x129\n" +
 	"\x19is_last_command_on_client\x18\x90\x01 \x01(\bR\x15isLastCommandOnClient\x126\n" +
-	"\x0eunconsumed_hit\x18< \x01(\v2\x0f.allstop.v1.HitR\runconsumedHit\x122\n" +
+	"\x0eunconsumed_hit\x18< \x01(\v2\x0f.allstop.v1.HitR\runconsumedHit\x12,\n" +
+	"\x12is_failure_trapped\x18@ \x01(\bR\x10isFailureTrapped\x12$\n" +
+	"\x0epassed_step_id\x18A \x01(\x04R\fpassedStepId\x122\n" +
 	"\x06passes\x18= \x03(\v2\x1a.allstop.v1.BreakpointPassR\x06passes\x12<\n" +
 	"\rshown_crashes\x18? \x03(\v2\x17.allstop.v1.NativeCrashR\fshownCrashes\x120\n" +
 	"\x14is_restart_requested\x18> \x01(\bR\x12isRestartRequested\x121\n" +

@@ -617,6 +617,25 @@ func (m *ThreadImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.PassedStepId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedStepId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.IsFailureTrapped {
+		i--
+		if m.IsFailureTrapped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.ShownCrashes) > 0 {
 		for iNdEx := len(m.ShownCrashes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.ShownCrashes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3093,6 +3112,12 @@ func (m *ThreadImage) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsFailureTrapped {
+		n += 3
+	}
+	if m.PassedStepId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassedStepId))
 	}
 	if m.HasHitSinceCommand {
 		n += 3
@@ -5806,6 +5831,45 @@ func (m *ThreadImage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 64:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFailureTrapped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFailureTrapped = bool(v != 0)
+		case 65:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedStepId", wireType)
+			}
+			m.PassedStepId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassedStepId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasHitSinceCommand", wireType)

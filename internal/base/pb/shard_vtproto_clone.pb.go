@@ -216,6 +216,8 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 	r.OpenClientCall = m.OpenClientCall
 	r.IsLastCommandOnClient = m.IsLastCommandOnClient
 	r.UnconsumedHit = m.UnconsumedHit.CloneVT()
+	r.IsFailureTrapped = m.IsFailureTrapped
+	r.PassedStepId = m.PassedStepId
 	r.IsRestartRequested = m.IsRestartRequested
 	r.HasHitSinceCommand = m.HasHitSinceCommand
 	if rhs := m.Printed; rhs != nil {
@@ -871,6 +873,12 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 				return false
 			}
 		}
+	}
+	if this.IsFailureTrapped != that.IsFailureTrapped {
+		return false
+	}
+	if this.PassedStepId != that.PassedStepId {
+		return false
 	}
 	if this.HasHitSinceCommand != that.HasHitSinceCommand {
 		return false

@@ -89,7 +89,9 @@ func TestHugePassCountsTakeConstantTime(t *testing.T) {
 		h.attachSession("ada", "a")
 		ids, err := h.setBreakpoints("a", &pb.Breakpoint{Function: "main", HitCondition: ">= 1"})
 		require.NoError(t, err)
-		h.loop.RunEvent(func() { h.server.AddPassCounts(&pb.ShardEvents{AnsweredPassCounts: map[uint32]uint64{ids[0]: math.MaxUint64}}) })
+		h.loop.RunEvent(func() {
+			h.server.AddPassCounts(&pb.ShardEvents{AnsweredPassCounts: map[uint32]uint64{ids[0]: math.MaxUint64}})
+		})
 		require.Equal(t, 1, h.countPasses(ids[0], math.MaxUint64, 1<<39))
 	})
 }

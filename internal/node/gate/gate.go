@@ -51,6 +51,8 @@ type Host interface {
 	IsRestoringForCut() bool
 	// HasAwaitedReplays reports whether a report would show a thread at its next statement, if its replay ended first.
 	HasAwaitedReplays() bool
+	// HasUncommittedHits reports whether a crash of this node could still undo a hit.
+	HasUncommittedHits() bool
 	// HasConcurrentPasses reports whether a thread waits, within its first time slice, for the coordinator to count its pass of a breakpoint, or for write_artifact.
 	HasConcurrentPasses() bool
 	// GetStepOrigin returns where the stepping thread stood when its step began.

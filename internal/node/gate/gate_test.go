@@ -24,6 +24,7 @@ type fixture struct {
 	confirmation               chan struct{}
 	hasHeldOutput              bool
 	hasThreads                 bool
+	hasUncommittedHits         bool
 	reportCount                int
 	lastLimit                  pb.CoalescingLimit
 	lastStatus                 *pb.GateStatus
@@ -39,6 +40,7 @@ func (f *fixture) ApplyPhase(Phase)                         {}
 func (f *fixture) IsRestoringForCut() bool                  { return false }
 func (f *fixture) HasMovingThreads() bool                   { return false }
 func (f *fixture) HasAwaitedReplays() bool                  { return false }
+func (f *fixture) HasUncommittedHits() bool                 { return f.hasUncommittedHits }
 func (f *fixture) HasConcurrentPasses() bool                { return false }
 func (f *fixture) GetStepOrigin() *pb.StepOrigin            { return nil }
 func (f *fixture) HasThreads() bool                         { return f.hasThreads }
@@ -120,6 +122,24 @@ func TestReportWaitsForThreadsCommandsAndOutput(t *testing.T) {
 			}
 			require.Equal(t, 1, f.reportCount)
 			f.passTime(time.Hour)
+			require.Equal(t, 1, f.reportCount)
+		})
+	}
+}
+
+func TestReportWaitsForTheCommitOfHitsUntilItsDeadline(t *testing.T) {
+	for _, isCommitted := range []bool{true, false} {
+		runGateTest(t, func(t *testing.T, f *fixture) {
+			f.hasUncommittedHits = true
+			f.sendDirective(pb.Mode_MODE_STOP, nil)
+			close(f.confirmation)
+			f.passTime(epoch.ReportTimeout - 1)
+			require.Zero(t, f.reportCount)
+			if f.hasUncommittedHits = !isCommitted; isCommitted {
+				f.gate.AdvanceStop()
+			} else {
+				f.passTime(1)
+			}
 			require.Equal(t, 1, f.reportCount)
 		})
 	}

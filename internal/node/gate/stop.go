@@ -165,6 +165,10 @@ func (g *Gate) AdvanceStop() {
 	switch replayDeadline := report.receiveTime.Add(replayTimeout); {
 	case isStopped && now.Before(replayDeadline) && g.config.Host.HasAwaitedReplays():
 		g.setTimer(replayDeadline)
+	case isStopped && now.Before(deadline) && g.config.Host.HasUncommittedHits():
+		// Silent backups must not hide the hit or make this node look silent, so the deadline ends this wait too.
+		g.config.Host.ExpediteCommits()
+		g.setTimer(deadline)
 	case !isStopped && now.Before(deadline):
 		g.setTimer(deadline)
 	case !isStopped && report.hasBeenSent:

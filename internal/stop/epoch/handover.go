@@ -136,7 +136,7 @@ func (c *Coordinator) admitSuccessor(m *member) {
 		return
 	}
 	r.removeUnusedNodes(shards)
-	c.mergeReports(r, shards, c.removeRepeatedHits(previous.Snapshot.Hits, m.report))
+	c.mergeReports(r, shards, previous.Snapshot.Hits)
 	r.keepHitCursors(c.stop.revision)
 	c.numberRevision(r)
 	// Even a shard without threads changes the snapshot's list of nodes.
@@ -162,20 +162,6 @@ func (r *revision) removeUnusedNodes(shards []snapshot.Shard) {
 	for id := range shards {
 		shards[id].Node = indexes[all[shards[id].Node].nodeIncarnation]
 	}
-}
-
-// removeRepeatedHits returns hits without those that report repeats under a new id. A hit whose breakpoint has been removed stays, since its repetition is not shown.
-func (c *Coordinator) removeRepeatedHits(hits []*pb.Hit, report *snapshot.Report) []*pb.Hit {
-	repetitions := map[uint32]*pb.Hit{}
-	for _, hit := range report.Hits {
-		if c.isHitCurrent(hit) {
-			repetitions[hit.Thread] = hit
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(hits), func(hit *pb.Hit) bool {
-		repetition := repetitions[hit.Thread]
-		return repetition.GetFirstId() == cmp.Or(hit.FirstId, hit.Id) && repetition.Id != hit.Id
-	})
 }
 
 // announceHandover tells the sessions of the commands that the handover of a shard has ended. report may be nil.

@@ -12,7 +12,27 @@ import (
 
 // A hit stays in the event log of its shard until a directive consumes it, and a recovered thread repeats it. The coordinator
 // therefore consumes no hit that it could not show because the shard has moved, and shows no repetition of one that it has shown.
-// A thread whose log lacks its last hit reaches that breakpoint anew, which Hit.position_id reveals.
+
+// hitIdentity is the same for a hit and all its repetitions, and for no other hit.
+type hitIdentity struct {
+	thread  uint32
+	firstID uint64
+}
+
+func identifyHit(hit *pb.Hit) hitIdentity {
+	return hitIdentity{hit.Thread, cmp.Or(hit.FirstId, hit.Id)}
+}
+
+// mergeHits returns added, and those of published that added does not repeat.
+func mergeHits(published, added []*pb.Hit) []*pb.Hit {
+	repeated := map[hitIdentity]bool{}
+	for _, hit := range added {
+		if hit.FirstId != 0 {
+			repeated[identifyHit(hit)] = true
+		}
+	}
+	return append(slices.DeleteFunc(slices.Clone(published), func(hit *pb.Hit) bool { return repeated[identifyHit(hit)] }), added...)
+}
 
 // isHitDeparted reports whether the hit's thread is in a shard of report that is no longer on that node.
 func isHitDeparted(hit *pb.Hit, report *snapshot.Report, nodeIndex uint32, shards []snapshot.Shard) bool {
@@ -36,8 +56,7 @@ func (r *revision) findCursor(node nodeIncarnation) uint64 {
 
 // isHitRepeated reports whether an epoch has shown the hit that hit repeats.
 func (c *Coordinator) isHitRepeated(hit *pb.Hit) bool {
-	id := cmp.Or(hit.PositionId, hit.FirstId)
-	return id != 0 && c.shownHits[hit.Thread] == id
+	return hit.FirstId != 0 && c.shownHits[hit.Thread] == hit.FirstId
 }
 
 // recordShownHits takes the hits of an epoch that ends.
@@ -55,7 +74,10 @@ func (c *Coordinator) recordShownHits(hits []*pb.Hit) {
 func collectFirstHitIDs(hits []*pb.Hit) map[uint32]uint64 {
 	firstIDs := make(map[uint32]uint64, len(hits))
 	for _, hit := range hits {
-		firstIDs[hit.Thread] = cmp.Or(hit.PositionId, hit.FirstId, hit.Id)
+		// The hit of a command is in no log, so it does not replace the one that a recovery would repeat.
+		if hit.Native == nil {
+			firstIDs[hit.Thread] = identifyHit(hit).firstID
+		}
 	}
 	return firstIDs
 }

@@ -40,14 +40,49 @@ func TestRepeatedHitIsShownOnlyIfItsOriginalWasNot(t *testing.T) {
 	require.EqualValues(t, 30, f.getDirective(0).ConsumedHitId)
 }
 
-func TestUnloggedHitIsRecognizedByItsPosition(t *testing.T) {
+func TestWithdrawnHitIsConsumedUnseenAfterItsShardHasReturned(t *testing.T) {
 	f := newFixture(t, 1)
-	for index, positionID := range []uint64{5, 5, 6} {
-		hit := newHit(uint64(index+1), 1)
-		hit.PositionId = positionID
+	withdrawn := newHit(7, 1)
+	withdrawn.IsWithdrawn = true
+	f.requestStop(0)
+	f.sendReport(0, f.newReport(0, withdrawn))
+	require.False(t, f.IsStopped())
+	require.EqualValues(t, 7, f.getDirective(0).ConsumedHitId, "the node would request stops without end")
+}
+
+func TestHitSurvivesHandoversToNodesThatHaveWithdrawnIt(t *testing.T) {
+	f := newFixture(t, 3)
+	f.requestStop(1)
+	f.sendReport(1, f.newReport(1, newHit(9, 2)))
+	f.confirmNodes(0, 2)
+	repeatOnSuccessor := func(node int, id uint64, earlierHits ...*pb.Hit) *pb.Hit {
+		f.handOverShard(1, node)
+		f.sendShardState(1)
+		repetition := newHit(id, 2)
+		repetition.FirstId = 9
+		f.sendReport(node, f.newSuccessorReport(node, 1, append(earlierHits, repetition)...))
+		require.Len(t, f.GetRevision().Snapshot.Hits, 1)
+		return repetition.CloneVT()
+	}
+	withdrawn := repeatOnSuccessor(2, 20)
+	withdrawn.IsWithdrawn = true
+	repeatOnSuccessor(0, 30)
+	f.handOverShard(0, 2)
+	f.sendShardState(0)
+	f.handOverShard(2, 0)
+	report := f.newSuccessorReport(2, 0, withdrawn)
+	f.sendReport(2, report)
+	require.Len(t, f.GetRevision().Snapshot.Hits, 1)
+}
+
+func TestHitOfACommandDoesNotReplaceTheShownHitOfItsThread(t *testing.T) {
+	f := newFixture(t, 1)
+	native, repeated := newHit(11, 1), newHit(30, 1)
+	native.Native, repeated.FirstId = &pb.NativeHit{}, 10
+	for _, hit := range []*pb.Hit{newHit(10, 1), native, repeated} {
 		f.requestStop(0)
 		f.sendReport(0, f.newReport(0, hit))
-		if require.Equal(t, index != 1, f.IsStopped(), "hit %d", index); f.IsStopped() {
+		if require.Equal(t, hit != repeated, f.IsStopped()); f.IsStopped() {
 			f.resumeBuild()
 		}
 	}
@@ -70,4 +105,12 @@ func TestSuccessorShowsNoRepetitionOfAShownHit(t *testing.T) {
 		f.sendReport(0, f.newReport(0, repeated))
 		require.False(t, f.IsStopped(), "isResumeSaved = %t", isResumeSaved)
 	}
+}
+
+func TestSuccessorShowsTheEndOfAStepThatWasNotSaved(t *testing.T) {
+	f := newFixture(t, 1)
+	f.failOver(f.ExportState()(), &pb.GateStatus{Mode: pb.Mode_MODE_STOP, Epoch: 2, HasStep: true, StepId: 5, HasHits: true})
+	f.sendReport(0, f.newReport(0, &pb.Hit{Id: 10, Thread: 1, Reason: pb.HitReason_HIT_REASON_STEP, StepId: 5}))
+	require.Len(t, f.GetRevision().Snapshot.Hits, 1)
+	require.False(t, f.GetRevision().Snapshot.StepCancelled)
 }

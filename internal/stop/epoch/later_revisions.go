@@ -1,7 +1,6 @@
 package epoch
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -73,15 +72,7 @@ func (c *Coordinator) buildRelocatedRevision() *revision {
 	if previous.Snapshot.Complete || !hasChanged {
 		return nil
 	}
-	// A recovered thread repeats its hit, and the report of its new node has that.
-	r := c.mergeMembers(slices.DeleteFunc(slices.Clone(previous.Snapshot.Hits), func(hit *pb.Hit) bool {
-		shard, found := previous.FindReportingShard(ids.Thread(hit.Thread))
-		if !found || !isRelocated(shard) {
-			return false
-		}
-		owner := c.findOwner(shard)
-		return owner != nil && owner.report != nil && slices.ContainsFunc(owner.report.Hits, func(other *pb.Hit) bool { return other.FirstId == cmp.Or(hit.FirstId, hit.Id) })
-	}))
+	r := c.mergeMembers(previous.Snapshot.Hits)
 	if !r.Snapshot.Complete || len(r.Violations) > 0 {
 		return nil
 	}

@@ -138,7 +138,7 @@ func (p *Participant) ApplyDirective(term ids.Term, directive *pb.Directive, hos
 	if directive.Mode == pb.Mode_MODE_PROBE || directive.Mode == pb.Mode_MODE_RUN || directive.Breakpoints != nil {
 		effects.GateStatus = &pb.GateStatus{
 			Sequence: p.sequence, Mode: p.mode, Epoch: p.epoch, RunCount: p.runCount, ClockNs: clockNs,
-			HasHits: len(p.hits) > 0, HasStep: p.step != nil, EndedEpoch: p.endedEpoch,
+			HasHits: len(p.hits) > 0, HasStep: p.step != nil, StepId: p.step.GetId(), EndedEpoch: p.endedEpoch,
 		}
 	}
 	return effects
@@ -159,6 +159,13 @@ func (p *Participant) AddHit(hit *pb.Hit, clockNs int64) *pb.StopRequest {
 		return nil
 	}
 	return p.newStopRequest()
+}
+
+// WithdrawHits marks the hits of the threads that have left the node. They stay until a directive consumes them.
+func (p *Participant) WithdrawHits(hasLeft func(ids.Thread) bool) {
+	for _, hit := range p.hits {
+		hit.IsWithdrawn = hit.IsWithdrawn || hasLeft(ids.Thread(hit.Thread))
+	}
 }
 
 // BlockStep notes that the stepping thread must wait for the rest of the build. It returns a

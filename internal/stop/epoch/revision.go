@@ -22,7 +22,7 @@ type revision struct {
 	// nodes is parallel to Snapshot.Nodes, and ownerships to Shards.
 	nodes      []revisionNode
 	ownerships []shardOwnership
-	// hitCursors covers the hits in the nodes' reports, stale ones included, up to the first whose shard has left its node.
+	// hitCursors covers the hits in the nodes' reports, stale ones included, up to the first that is not withdrawn although its shard has left its node.
 	hitCursors []*pb.HitCursor
 }
 
@@ -127,7 +127,7 @@ func (c *Coordinator) findShardReport(id ids.Shard, report *snapshot.Report) *sn
 
 // mergeReports completes r, except for its threads. The hits in publishedHits stay, whatever has become of their breakpoints and nodes.
 func (c *Coordinator) mergeReports(r *revision, shards []snapshot.Shard, publishedHits []*pb.Hit) {
-	hits := slices.Clone(publishedHits)
+	var hits []*pb.Hit
 	nodes, storage := make([]*pb.SnapshotNode, len(r.nodes)), make([]pb.SnapshotNode, len(r.nodes))
 	for index, node := range r.nodes {
 		nodes[index] = &storage[index]
@@ -137,7 +137,7 @@ func (c *Coordinator) mergeReports(r *revision, shards []snapshot.Shard, publish
 		}
 		seenID := max(c.consumedHits[node.nodeIncarnation], c.stop.revision.findCursor(node.nodeIncarnation))
 		for _, hit := range node.report.Hits {
-			isNew := hit.Id > seenID && c.isHitCurrent(hit) && !c.isHitRepeated(hit)
+			isNew := hit.Id > seenID && !hit.IsWithdrawn && c.isHitCurrent(hit) && !c.isHitRepeated(hit)
 			if isNew && isHitDeparted(hit, node.report, uint32(index), shards) {
 				// A cursor cannot skip a hit, so the node's later hits wait for the next epoch.
 				break
@@ -148,7 +148,7 @@ func (c *Coordinator) mergeReports(r *revision, shards []snapshot.Shard, publish
 		}
 		r.hitCursors = append(r.hitCursors, &pb.HitCursor{Node: node.name, Incarnation: node.incarnation, HitId: seenID})
 	}
-	r.Revision = snapshot.NewRevision(shards, hits)
+	r.Revision = snapshot.NewRevision(shards, mergeHits(publishedHits, hits))
 	r.addClient()
 	r.Snapshot.UnlistedNodes = r.listUnlistedNodes()
 	r.Snapshot.Build, r.Snapshot.Nodes, r.Snapshot.RunDigest = c.config.Build, nodes, r.computeRunDigest()
@@ -175,8 +175,6 @@ func (n revisionNode) getLastHitID() uint64 {
 func isHitOnNode(hit *pb.Hit, report *snapshot.Report, nodeIndex uint32, shards []snapshot.Shard) bool {
 	if hit.Reason == pb.HitReason_HIT_REASON_STEP_ENDED {
 		return true
-	} else if hit.IsWithdrawn {
-		return false
 	}
 	for _, reported := range report.Shards {
 		if int(reported.Shard) >= len(shards) {

@@ -55,7 +55,7 @@ func (c *Coordinator) HandleGateStatus(node ids.Node, status *pb.GateStatus, now
 		c.takeover.addStatus(m, status, now)
 		c.finishProbingIfAnswered(now)
 	case c.isDebugged() && c.isInterrupted(status):
-		c.openEpoch(&stop{inherited: true, stepCancelled: status.HasStep}, now)
+		c.openEpoch(&stop{inherited: true, stepID: status.StepId, stepCancelled: status.HasStep}, now)
 	default:
 		c.directMembers([]*member{m}, now)
 	}
@@ -150,7 +150,8 @@ func (c *Coordinator) finishProbing(now time.Time) {
 	interrupted := record != nil || c.heldBy != ""
 	for _, status := range statuses {
 		if c.isInterrupted(status) {
-			interrupted = true
+			// The predecessor may have shown the end of a step that it has not saved. The ids of steps rise.
+			interrupted, s.stepID = true, max(s.stepID, status.StepId)
 			s.stepCancelled = s.stepCancelled || status.HasStep && status.Epoch > record.GetEpoch()
 		}
 	}

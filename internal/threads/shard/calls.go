@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 )
@@ -76,6 +78,7 @@ func (s *state) applyEffect(thread *pb.ThreadImage, call *pb.CallRecord, step *p
 	switch call.Operation {
 	case pb.Operation_OPERATION_SPAWN_THREAD:
 		step.Request = call.Request
+		thread.PassedStepId = cmp.Or(call.Child.EntryStepId, thread.PassedStepId)
 		s.spawnThread(call.Child, call.Request.GetSpawn())
 	case pb.Operation_OPERATION_CANCEL_THREAD:
 		step.Request = call.Request

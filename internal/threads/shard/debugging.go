@@ -88,6 +88,7 @@ func applyPosition(thread *pb.ThreadImage, record *pb.PositionRecord) {
 // resetPosition follows a change of the history. position is that of its last step, or nil.
 func resetPosition(thread *pb.ThreadImage, position *pb.ExecutionPoint) {
 	thread.Position, thread.Wait, thread.UnconsumedHit, thread.Passes, thread.ShownCrashes = position, nil, nil, nil, nil
+	thread.IsFailureTrapped = false
 }
 
 // IsBlockedAtPosition reports whether only another thread can end the logged wait of thread.

@@ -133,7 +133,7 @@ func (s *Shard) RecordCall(thread ids.Thread, call *pb.CallRecord) Effects {
 	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Call{Call: call}})
 }
 
-// RecordTrap notes that a hit of thread at position has been reported. Until RecordConsumption, a recovery repeats hit, which may be nil.
+// RecordTrap notes a hit of thread at position. Until RecordConsumption, a recovery repeats hit, which may be nil.
 func (s *Shard) RecordTrap(thread ids.Thread, position *pb.PositionRecord, hit *pb.Hit) Effects {
 	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Trap{Trap: position}, Hit: hit})
 }

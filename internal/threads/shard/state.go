@@ -139,6 +139,7 @@ func (s *state) applyRecord(record *pb.Record) {
 	case *pb.Record_Trap:
 		applyPosition(thread, kind.Trap)
 		thread.UnconsumedHit, thread.HasHitSinceCommand = record.Hit, true
+		thread.IsFailureTrapped = record.Hit.GetReason() == pb.HitReason_HIT_REASON_FAILURE
 	case *pb.Record_Position:
 		applyPosition(thread, kind.Position)
 	case *pb.Record_Consume:
