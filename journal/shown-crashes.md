@@ -3,7 +3,7 @@
 **Problem** At the stop for a crash the process is alive, so its command has no result. A drain, `SIGTERM` or the death of the node ended the command, and the next run of an
 intermittent crash passed. The user had seen a crash in a build that then succeeded (crashes-2).
 
-**Rule** The event log gets each crash before any report has its hit. A later run of that command gives its own result only if it repeats those crashes: the same program name and signal, at least as often.
+**Rule** The event log gets each crash before any report has its hit. A later run of that command gives its own result only if it repeats those crashes: the same signal in a program with the same name or content, at least as often.
 Otherwise the command fails with the first one that is missing, with its exit code and the output until then. A retry or `restart` forgets them.
 A drain waits for such a command, and `SIGTERM` waits for the share of its timeout that running commands get. That keeps the live process and the core file too.
 

@@ -21,8 +21,8 @@ def stage(name):
 def compile(name, *flags):
     return run_command(["cc", "-g", "main.c", "-o", "test"] + list(flags), inputs = stage(name), outputs = ["test"]).outputs
 
-def compile_in_directory(name, script = ":"):
-    copied = run_command(["sh", "-c", "mkdir src; cp main.c src"], inputs = stage(name), outputs = ["src"])
+def compile_in_directory(name, script = ":", padding = 0):
+    copied = run_command(["sh", "-c", "mkdir src; cp main.c src; truncate -s %d src/data" % padding], inputs = stage(name), outputs = ["src"])
     return run_command(["sh", "-c", script + "; cc -g src/main.c -o test"], inputs = copied.outputs, outputs = ["test"]).outputs
 
 def compile_and_sync(name):
@@ -52,6 +52,7 @@ func TestBreakpointAppliesToOneOfTwoSourcesThatAreStagedUnderOneName(t *testing.
 		{"prefix map", `run(compile(name, "-ffile-prefix-map=/allstop/work=/mapped"))`, "second/main.c", "2", otherContent},
 		{"relative prefix map", `run(compile(name, "-ffile-prefix-map=/allstop/work=."))`, "first/main.c", "1", otherContent},
 		{"directory", `run(compile_in_directory(name))`, "second/src/main.c", "2", otherContent},
+		{"large directory", `run(compile_in_directory(name, padding = 65 << 20))`, "second/src/main.c", "2", otherContent},
 		{"changed directory", `run(compile_in_directory("second", "sed -i s/=.2/=3/ src/main.c"))`, "second/src/main.c", "", "cannot tell whether src/main.c"},
 		{"own program", `run(stage(name), "cc -g main.c -o test")`, "second/main.c", "2", otherContent},
 		{"replaced program", `run(stage(name) | compile("second"), "cc -g main.c -o test")`, "second/main.c", "2", unproved},

@@ -79,7 +79,7 @@ func (c *Checkout) SetNativeFile(breakpoint *pb.Breakpoint, name string, shownCo
 		}
 	}
 	c.addUpwardNames(breakpoint, name)
-	breakpoint.FileAliases = append(breakpoint.FileAliases, c.applyPrefixMaps(prefixMaps, normalizePath(name), breakpoint.FileAliases)...)
+	c.addMappedNames(breakpoint, prefixMaps, name)
 	breakpoint.FileAliases = append(breakpoint.FileAliases, listBazelNames(name)...)
 	breakpoint.FileAliases = slices.DeleteFunc(breakpoint.FileAliases, func(alias string) bool { return alias == breakpoint.File })
 }

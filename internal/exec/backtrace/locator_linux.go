@@ -20,8 +20,6 @@ import (
 	"allstop/internal/exec/condition"
 )
 
-const maxInstructionSize = 15
-
 // fragmentPattern matches the symbols of code that GCC has split off a function, and that only the function itself enters.
 var fragmentPattern = regexp.MustCompile(`\.(part|cold)\b`)
 
@@ -106,7 +104,7 @@ func (s *siteSearch) addSite(address uint64, unit *unitIndex, scope *scope, row 
 		return
 	}
 	site := Site{Address: address, Offset: address - s.module.Progs[index].Vaddr + s.module.Progs[index].Off}
-	site.Code = bytes.Clone(s.module.content[site.Offset:min(site.Offset+maxInstructionSize, uint64(len(s.module.content)))])
+	site.Code = bytes.Clone(s.module.content[site.Offset:min(site.Offset+MaxInstructionSize, uint64(len(s.module.content)))])
 	if scope != nil && row.Line > 0 {
 		site.Frames = unit.listFrames(scope, row)
 	}
@@ -166,6 +164,7 @@ func (s *siteSearch) addFunctions() {
 	s.addSymbols(func(name []byte) bool {
 		return bytes.Contains(name, identifier) && !fragmentPattern.Match(name) && s.query.matchesFunction(demangleName(string(name)))
 	})
+	s.addThunks(identifier)
 	for _, resolver := range table.resolvers {
 		if name := table.getName(resolver); bytes.Contains(name, identifier) && s.query.matchesFunction(demangleName(string(name))) {
 			s.addImplementations(resolver)
@@ -194,7 +193,7 @@ func (s *siteSearch) addLines() {
 			}
 			scope := unit.findScope(row)
 			function := scope.getFunction()
-			if row.Line != s.query.Line && (function == nil || unit.getFirstLine(function, row.File) > s.query.Line) || hasSite[scope] {
+			if row.Line != s.query.Line && (function == nil || unit.getFirstLine(function, row.File) > s.query.Line) || hasSite[scope] || unit.continuesLine(row) {
 				continue
 			}
 			if hasSite[scope] = true; row.Line < bestLine {

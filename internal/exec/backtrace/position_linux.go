@@ -76,7 +76,9 @@ func (u *Unwinder) LocatePosition(query PositionQuery, memory io.ReaderAt, file,
 		return result
 	}
 	if result.Bounds, result.IsTrampoline = position.module.findTrampoline(position.address); !result.IsTrampoline {
-		u.describeSource(position, &result)
+		if u.describeSource(position, &result); len(result.Frames) == 0 {
+			result.Bounds, result.IsTrampoline = position.module.findThunk(position.address)
+		}
 	}
 	for _, known := range []*uint64{&result.Bounds[0], &result.Bounds[1], &result.EntryAddress, &result.BodyAddress} {
 		if *known != 0 {

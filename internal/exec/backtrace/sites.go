@@ -79,9 +79,15 @@ func (q SiteQuery) matchesFunction(name string) bool {
 // removeBrackets removes template arguments and ABI tags from the name of a function.
 func removeBrackets(name string) string {
 	var result []byte
+	var operatorIndexes []int
+	if strings.Contains(name, "operator") {
+		for _, match := range operatorPattern.FindAllStringIndex(name, -1) {
+			operatorIndexes = append(operatorIndexes, match[0])
+		}
+	}
 	for index, depth := 0, 0; index < len(name); index++ {
 		switch character := name[index]; {
-		case depth == 0 && strings.HasPrefix(name[index:], "operator"):
+		case depth == 0 && slices.Contains(operatorIndexes, index):
 			return string(result) + name[index:]
 		case character == '<' || character == '[':
 			depth++

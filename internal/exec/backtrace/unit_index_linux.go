@@ -66,6 +66,10 @@ func newUnitIndex(info *debugInfo, unit compileUnit) *unitIndex {
 }
 
 func (u *unitIndex) readRows() (rows []dwarf.LineEntry) {
+	isEntry := map[uint64]bool{}
+	for _, scope := range u.getEntries().scopes {
+		isEntry[scope.entryAddress] = isEntry[scope.entryAddress] || scope.parent == nil
+	}
 	var sequence []dwarf.LineEntry
 	for row := (dwarf.LineEntry{}); u.lines != nil && u.lines.Next(&row) == nil; {
 		if !row.EndSequence {
@@ -73,9 +77,7 @@ func (u *unitIndex) readRows() (rows []dwarf.LineEntry) {
 			continue
 		}
 		if len(sequence) > 0 && sequence[0].Address != 0 {
-			// In some optimized instances of templates, GCC marks no statement after the entry. Every row then counts.
-			hasMarks := slices.ContainsFunc(sequence[1:], func(row dwarf.LineEntry) bool { return row.IsStmt })
-			rows = append(rows, slices.DeleteFunc(sequence, func(row dwarf.LineEntry) bool { return row.Line == 0 || hasMarks && !row.IsStmt })...)
+			rows = append(rows, selectStatements(sequence, isEntry)...)
 		}
 		sequence = sequence[:0]
 	}

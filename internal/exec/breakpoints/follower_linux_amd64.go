@@ -124,9 +124,11 @@ func (f *Follower) getVersion() *version {
 // getThread registers a thread at its first stop, which can precede the event of its creation.
 func (f *Follower) getThread(tid int) *thread {
 	if f.threads[tid] == nil {
-		pid := int(kernel.ParseField(kernel.ReadThreadStatus(tid), "Tgid:"))
+		status := kernel.ReadThreadStatus(tid)
+		pid := int(kernel.ParseField(status, "Tgid:"))
 		if f.processes[pid] == nil {
 			f.processes[pid] = &process{pid: pid, isOutdated: true, stop: newProcessStop(), trapSignal: processSignalState{waiters: map[*thread]bool{}}}
+			f.processes[pid].isReleased = f.usesUnfollowedMemory(pid, int(kernel.ParseField(status, "PPid:")))
 		}
 		f.threads[tid] = &thread{tid: tid, process: f.processes[pid], isRunning: true}
 		f.threads[tid].forgetPendingTrap()

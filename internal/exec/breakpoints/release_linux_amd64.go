@@ -54,12 +54,17 @@ func (f *Follower) AttachThreads(step *Step) {
 		}
 		threads = slices.DeleteFunc(threads, func(thread kernel.ThreadStatus) bool { return thread.State == kernel.StateExited })
 		isExcluded := findLeakChecks(threads)
-		for _, thread := range threads {
-			if !isExcluded[thread.PID] && !tracer.SeizeThread(thread.TID) {
+		threads = slices.DeleteFunc(threads, func(thread kernel.ThreadStatus) bool {
+			if isExcluded[thread.PID] {
+				return false
+			}
+			isInterrupted, exists := tracer.SeizeThread(thread.TID)
+			if exists && !isInterrupted {
 				isExcluded[thread.PID] = true
 				f.getVersion().reportProblem(tracedProcessProblem)
 			}
-		}
+			return !exists
+		})
 		for _, status := range threads {
 			if t := f.threads[status.TID]; isExcluded[status.PID] {
 				f.ExcludeThread(status.TID)
@@ -68,25 +73,37 @@ func (f *Follower) AttachThreads(step *Step) {
 				f.removeThread(status.TID)
 			}
 			t := f.getThread(status.TID)
-			t.mayCheckLeaks, t.process.isReleased, t.process.isOutdated = true, false, true
+			t.mayCheckLeaks, t.process.isReleased, t.process.isOutdated = true, f.usesUnfollowedMemory(status.PID, status.ParentPID), true
 		}
 		f.isAttached = true
 		tracer.SetFollower(f)
 	})
 }
 
-// findLeakChecks returns the pids of the processes that share their memory other than through vfork, as LeakSanitizer's tracer and its parent do.
+// These are KCMP_VM and KCMP_FILES.
+const sharedMemory, sharedDescriptors = 1, 2
+
+func sharesResource(pid, otherPID, resource int) bool {
+	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(pid), uintptr(otherPID), uintptr(resource), 0, 0, 0)
+	return errno == 0 && order == 0
+}
+
+// findLeakChecks returns the pids of the processes that share their memory and descriptors, as LeakSanitizer's tracer and its parent do.
+// A child of vfork has its own descriptors.
 func findLeakChecks(threads []kernel.ThreadStatus) map[int]bool {
-	const compareMemory = 1 // KCMP_VM
-	isChecking, isInVfork := map[int]bool{}, map[int]bool{}
+	isChecking := map[int]bool{}
 	for _, thread := range threads {
-		isInVfork[thread.PID] = isInVfork[thread.PID] || thread.State == kernel.StateInVfork
-		order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(thread.PID), uintptr(thread.ParentPID), compareMemory, 0, 0, 0)
-		if errno == 0 && order == 0 && !isInVfork[thread.ParentPID] {
+		if sharesResource(thread.PID, thread.ParentPID, sharedMemory) && sharesResource(thread.PID, thread.ParentPID, sharedDescriptors) {
 			isChecking[thread.PID], isChecking[thread.ParentPID] = true, true
 		}
 	}
 	return isChecking
+}
+
+// usesUnfollowedMemory reports whether a trap in process pid would also be in a parent that is not followed, as after vfork.
+func (f *Follower) usesUnfollowedMemory(pid, parentPID int) bool {
+	parent := f.processes[parentPID]
+	return (parent == nil || parent.isReleased) && sharesResource(pid, parentPID, sharedMemory)
 }
 
 // handleHook runs when t enters the function hook.

@@ -80,3 +80,29 @@ func TestFirstBreakpointReachesAProcessWithManyThreads(t *testing.T) {
 	f.setBreakpoints(&pb.Breakpoint{Function: "visit"})
 	require.Eventually(t, func() bool { return len(f.takeHits()) > 0 }, testTimeout, time.Millisecond)
 }
+
+// Some rounds find the parent in a ptrace stop within vfork, where it shares its memory with the child.
+func TestBreakpointThatIsSetDuringVforkHitsInTheParent(t *testing.T) {
+	t.Parallel()
+	program, f := compileProgram(t, "gcc -g -pthread transparency.c"), newFixture(t, command.FreezerSignal)
+	started, err := f.group.NewCommand()
+	require.NoError(t, err)
+	defer started.Close()
+	var hitCount atomic.Int64
+	require.NoError(t, started.StartProcess(t.Context(), command.Process{
+		Argv: []string{program, "spawn_children"}, Env: os.Environ(), RecordsCrashes: true,
+		HandleHit: func(_ context.Context, hit *pb.Hit) { hitCount.Add(int64(len(hit.BreakpointIds))) },
+	}))
+	require.Eventually(t, func() bool { output, _ := started.ReadOutput(); return len(output) > 0 }, testTimeout, time.Millisecond)
+	for range 40 {
+		for _, breakpoints := range [][]*pb.Breakpoint{nil, {{Function: "visit"}}} {
+			<-f.group.FreezeCommands()
+			f.setBreakpoints(breakpoints...)
+			f.group.ThawCommands()
+			time.Sleep(time.Millisecond)
+		}
+		minCount := hitCount.Load() + 2
+		require.Eventually(t, func() bool { return hitCount.Load() >= minCount || started.GetExit().Code > 0 }, testTimeout, time.Millisecond)
+		require.LessOrEqual(t, started.GetExit().Code, 0)
+	}
+}

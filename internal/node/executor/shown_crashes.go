@@ -3,6 +3,7 @@ package executor
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"allstop/internal/base/pb"
@@ -51,11 +52,23 @@ func (s *ShownCrashes) beginRun() {
 	s.counts = map[string]uint32{}
 }
 
+// listIdentities returns the lines of pb.NativeCrash.Cause. Two crashes are the same if they share one, so
+// a program can get another name in each run, or be compiled anew under its name.
+func listIdentities(cause string) []string { return strings.Split(cause, "\n") }
+
 // replaceResult gives result the first crash that the present run has not repeated. It returns that crash, or nil.
 func (s *ShownCrashes) replaceResult(result *pb.CommandResult) *pb.NativeCrash {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	index := slices.IndexFunc(s.shown, func(crash *pb.NativeCrash) bool { return s.counts[crash.Cause] < crash.Count })
+	counts := map[string]uint32{}
+	for cause, count := range s.counts {
+		for _, identity := range listIdentities(cause) {
+			counts[identity] += count
+		}
+	}
+	index := slices.IndexFunc(s.shown, func(crash *pb.NativeCrash) bool {
+		return !slices.ContainsFunc(listIdentities(crash.Cause), func(identity string) bool { return counts[identity] >= crash.Count })
+	})
 	if index < 0 {
 		return nil
 	}

@@ -21,9 +21,6 @@ import (
 	"allstop/internal/store/archive"
 )
 
-// maxSearchedArchiveSize bounds the directory artifact that a node reads into memory to find the digest of one source.
-const maxSearchedArchiveSize = 256 << 20
-
 // sourceChecker decides whether a program of one command was compiled from the source of a breakpoint. The name in its debug
 // information is no proof, since a build can stage any file under any input name.
 type sourceChecker struct {
@@ -128,24 +125,24 @@ func (e *Executor) readInputDigest(ctx context.Context, input *pb.CommandFile, n
 		return ref.Digest, nil
 	case ref.Kind != pb.ArtifactKind_ARTIFACT_KIND_DIRECTORY:
 		return nil, errAmbiguousSource
-	case ref.Size > maxSearchedArchiveSize:
-		return nil, fmt.Errorf("the input %s has %d bytes, and at most %d are searched", input.Path, ref.Size, maxSearchedArchiveSize)
 	}
 	key := [2]string{string(input.Artifact.Digest), member}
 	if cached, isCached := e.memberDigests.Load(key); isCached {
 		return cached.([]byte), nil
 	}
-	content, err := e.Artifacts.ReadArtifact(ctx, e.Build, input.Artifact)
+	hash := sha256.New()
+	var memberErr error
+	err := e.Artifacts.ScanArtifact(ctx, e.Build, input.Artifact, func(content io.Reader) {
+		var file io.Reader
+		if file, memberErr = archive.OpenMember(content, member); memberErr == nil {
+			hash.Reset()
+			_, memberErr = io.Copy(hash, file)
+		}
+	})
 	if err != nil {
 		return nil, fmt.Errorf("read the input %s: %s", input.Path, err.Error())
-	}
-	file, err := archive.OpenMember(bytes.NewReader(content), member)
-	if err != nil {
-		return nil, err
-	}
-	hash := sha256.New()
-	if _, err := io.Copy(hash, file); err != nil {
-		return nil, err
+	} else if memberErr != nil {
+		return nil, memberErr
 	}
 	e.memberDigests.Store(key, hash.Sum(nil))
 	return hash.Sum(nil), nil

@@ -140,9 +140,19 @@ static int idle_in_threads(void) {
     for (dprintf(1, "ready\n");; usleep(1000)) visit(0);
 }
 
+static int spawn_children(void) {
+    sigset_t none;
+    sigemptyset(&none);
+    for (dprintf(1, "ready\n");; visit(0)) {
+        if (!vfork()) _exit(0);
+        sigprocmask(SIG_BLOCK, &none, 0), wait(0);
+    }
+}
+
 int main(int count, char **arguments) {
 #define RUN(name) \
     if (!strcmp(arguments[1], #name)) return name();
     RUN(move_code) RUN(replace_vdso) RUN(create_untraced_child) RUN(clone_untraced_child) RUN(handle_traps) RUN(create_threads) RUN(handle_signals) RUN(idle_in_threads)
+    RUN(spawn_children)
     return visit(0);
 }

@@ -3,8 +3,11 @@ package inspector
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
+	"io"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -222,6 +225,25 @@ func (c *crash) describeEnd() string {
 	return fmt.Sprintf("%s, and is about to end with exit code %d", cause, c.exitCode)
 }
 
+// identifyCause returns pb.NativeCrash.Cause for a process with the name program. Its first line has that name.
+// If that is only the name of the executable, and not of a script, a second line has the content instead.
+func (c *crash) identifyCause(program string) string {
+	// The start of a file has its build id, and the sizes of its segments.
+	const hashedSize = 64 << 10
+	cause, link := fmt.Sprint(strings.ReplaceAll(program, "\n", " "), " ", int(c.signal)), fmt.Sprintf("/proc/%d/exe", c.tid)
+	target, _ := os.Readlink(link) // Opening it then fails too.
+	file, err := os.Open(link)
+	if err != nil {
+		return cause
+	}
+	defer file.Close()
+	hash := sha256.New()
+	if _, err := io.Copy(hash, io.LimitReader(file, hashedSize)); err != nil || !strings.HasPrefix(path.Base(target), program) {
+		return cause
+	}
+	return fmt.Sprintf("%s\n%x %d", cause, hash.Sum(nil), int(c.signal))
+}
+
 // newHit takes the predicate of a sentence about the process.
 func (c *crash) newHit(event string) *pb.Hit {
 	status := kernel.ReadThreadStatus(c.tid)
@@ -231,7 +253,7 @@ func (c *crash) newHit(event string) *pb.Hit {
 		Reason: pb.HitReason_HIT_REASON_FAILURE, Text: fmt.Sprintf("process %d (%s) %s", kernel.ParseInnerID(status, "NStgid:"), program, event),
 		Native: &pb.NativeHit{
 			Tid:   uint32(kernel.ParseInnerID(status, "NSpid:")),
-			Crash: &pb.NativeCrash{Cause: fmt.Sprint(program, " ", int(c.signal)), ExitCode: int32(c.exitCode), IsSignal: c.signal != 0},
+			Crash: &pb.NativeCrash{Cause: c.identifyCause(program), ExitCode: int32(c.exitCode), IsSignal: c.signal != 0},
 		},
 	}
 }

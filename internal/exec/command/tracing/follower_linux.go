@@ -74,11 +74,9 @@ func (t *Tracer) HasDefaultAction(stop Stop, status []byte) bool {
 	return !kernel.HasSignal(status, "SigIgn:", signal) && !kernel.HasSignal(status, "SigCgt:", signal) && !t.follower.HidesSignalAction(stop)
 }
 
-// SeizeThread traces tid unless t does already, and reports whether it will stop before it runs user code. It must run in an operation of t.
-func (t *Tracer) SeizeThread(tid int) bool {
-	isInterrupted, _ := t.interruptThread(tid)
-	return isInterrupted
-}
+// SeizeThread traces tid unless t does already, and reports whether it will stop before it runs user code. exists is false once it has begun to exit.
+// It must run in an operation of t.
+func (t *Tracer) SeizeThread(tid int) (isInterrupted, exists bool) { return t.interruptThread(tid) }
 
 // resumeThreadLocked ends stop as the follower decides, and returns false if that keeps the thread stopped.
 func (t *Tracer) resumeThreadLocked(stop Stop) bool {

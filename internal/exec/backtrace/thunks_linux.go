@@ -1,0 +1,82 @@
+package backtrace
+
+import (
+	"bytes"
+	"debug/dwarf"
+	"debug/elf"
+	"regexp"
+	"slices"
+
+	"golang.org/x/arch/x86/x86asm"
+)
+
+// A call of a virtual method through a second or virtual base class goes to a thunk, which adjusts the object's address. GCC
+// gives a thunk no entry in the debug information, and copies a small method into it in place of the jump.
+
+// thunkPattern matches the start of the symbol of a thunk, after which that of its method goes on from "_Z".
+var thunkPattern = regexp.MustCompile(`^_ZT(c[hv](n?\d+_)+)?[hv](n?\d+_)+`)
+
+// findThunk returns the addresses of the thunk that contains address.
+func (m *module) findThunk(address uint64) (bounds [2]uint64, isFound bool) {
+	for _, symbol := range m.findNearestFunctions(address) {
+		if address-symbol.Value < symbol.Size && thunkPattern.Match(m.getSymbols().getName(symbol)) {
+			return [2]uint64{symbol.Value, symbol.Value + symbol.Size}, true
+		}
+	}
+	return bounds, false
+}
+
+// listBranchTargets returns the addresses outside function to which it jumps or calls. A branch through the global offset table gives that of its entry.
+func (m *module) listBranchTargets(function elf.Sym64) (direct, indirect []uint64) {
+	section := m.Sections[function.Shndx]
+	for code := m.content[function.Value-section.Addr+section.Offset:][:function.Size]; len(code) > 0; {
+		decoded, _, err := DecodeInstruction(code)
+		if err != nil {
+			break
+		}
+		code = code[decoded.Len:]
+		end := function.Value + function.Size - uint64(len(code))
+		if distance, isRelative := decoded.Args[0].(x86asm.Rel); isRelative {
+			target := end + uint64(distance)
+			if _, isInTrampoline := m.findTrampoline(target); isInTrampoline {
+				indirect = append(indirect, target)
+			} else if target-function.Value >= function.Size {
+				direct = append(direct, target)
+			}
+		} else if operand, _ := decoded.Args[0].(x86asm.Mem); operand.Base == x86asm.RIP && (decoded.Op == x86asm.JMP || decoded.Op == x86asm.CALL) {
+			indirect = append(indirect, end+uint64(int32(operand.Disp)))
+		}
+	}
+	return direct, indirect
+}
+
+// addThunks adds the first instruction of each thunk that has a copy of a selected method. Any other reaches a site of that method.
+func (s *siteSearch) addThunks(identifier []byte) {
+	table := s.module.getSymbols()
+	candidates := slices.DeleteFunc(slices.Clone(table.functions), func(symbol elf.Sym64) bool { return !bytes.Contains(table.getName(symbol), identifier) })
+	hasSite := func(function elf.Sym64) bool {
+		return slices.ContainsFunc(s.Sites, func(site Site) bool { return site.Address-function.Value < function.Size })
+	}
+	for _, thunk := range candidates {
+		name := table.getName(thunk)
+		if !thunkPattern.Match(name) || fragmentPattern.Match(name) || hasSite(thunk) {
+			continue
+		}
+		methodName := thunkPattern.ReplaceAll(name, []byte("_Z"))
+		if !s.query.matchesFunction(demangleName(string(methodName))) {
+			continue
+		}
+		direct, indirect := s.module.listBranchTargets(thunk)
+		for _, function := range candidates {
+			// An indirect branch that the method does not have itself goes to the method.
+			if bytes.Equal(table.getName(function), methodName) {
+				_, own := s.module.listBranchTargets(function)
+				indirect = slices.DeleteFunc(indirect, func(target uint64) bool { return slices.Contains(own, target) })
+			}
+		}
+		reachesSite := slices.ContainsFunc(direct, func(target uint64) bool { return slices.ContainsFunc(s.module.findNearestFunctions(target), hasSite) })
+		if !reachesSite && len(indirect) == 0 {
+			s.addSite(thunk.Value, nil, nil, dwarf.LineEntry{})
+		}
+	}
+}
