@@ -161,7 +161,9 @@ func (d declaration) getSourcePath(attribute dwarf.Attr) string {
 }
 
 // getUnit returns the entry that has the line table and the addresses of d.
-func (d declaration) getUnit() *dwarf.Entry { return cmp.Or(d.file.skeleton, d.file.findRoot(d.Offset)) }
+func (d declaration) getUnit() *dwarf.Entry {
+	return cmp.Or(d.file.skeleton, d.file.findRoot(d.Offset))
+}
 
 // getType returns the definition of the type of d, without qualifiers and aliases.
 func (d declaration) getType() declaration {

@@ -193,7 +193,9 @@ func (s *nameSearch) listBlockChildren(block declaration) []declaration {
 func (s *nameSearch) searchFunction() {
 	var hoisted []match
 	var variables []declaration
-	hasNoAddress := func(block declaration) bool { return block.Val(dwarf.AttrLowpc) == nil && block.Val(dwarf.AttrRanges) == nil }
+	hasNoAddress := func(block declaration) bool {
+		return block.Val(dwarf.AttrLowpc) == nil && block.Val(dwarf.AttrRanges) == nil
+	}
 	certainLine := 0
 	for _, block := range s.blocks {
 		children := s.listBlockChildren(block)
