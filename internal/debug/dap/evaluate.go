@@ -37,7 +37,8 @@ func (a *adapter) getEvaluationFrame(id int) (frameKey, error) {
 func (a *adapter) handleEvaluate(request *request, arguments godap.EvaluateArguments) (any, error) {
 	expression := strings.TrimSpace(arguments.Expression)
 	line, isCommand := strings.CutPrefix(expression, commandPrefix)
-	if isCommand && !strings.HasPrefix(expression, referencePrefix) {
+	// In C++, an expression can begin with the scope operator.
+	if isCommand && !strings.HasPrefix(expression, referencePrefix) && !strings.HasPrefix(expression, "::") {
 		return a.runConsoleCommand(request, arguments, line)
 	}
 	key, err := a.findEvaluatedValue(expression, arguments.FrameId)

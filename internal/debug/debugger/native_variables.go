@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -20,8 +21,9 @@ import (
 type NativePosition struct {
 	pid, tid uint32
 	code     codePosition
-	// occurrence counts the frames further in that match code.
+	// occurrence counts the frames further in that have the function and the address of code.
 	occurrence int
+	isInlined  bool
 }
 
 // codePosition has what a frame has in common with GDB's.
@@ -39,9 +41,36 @@ func newCodePosition(address uint64, function string, line uint32) codePosition 
 	return codePosition{address % minPageSize, backtrace.GetPlainName(function), line}
 }
 
-// matchesFrame also accepts the return address for the last byte of a call.
+// hasAddressOf also accepts the return address for the last byte of a call.
+func (p codePosition) hasAddressOf(other codePosition) bool {
+	return (other.pageOffset-p.pageOffset)%minPageSize <= 1
+}
+
 func (p codePosition) matchesFrame(other codePosition) bool {
-	return (other.pageOffset-p.pageOffset)%minPageSize <= 1 && (p.function == other.function || p.line == other.line || p.line == 0)
+	return p.hasAddressOf(other) && p.function == other.function
+}
+
+// findFrame returns the index of the frame of p among GDB's frames, or -1. GDB may spell a function differently, and it lacks an
+// inlined call at an entry that precedes the call's own code. So a line identifies only a function that is not inlined.
+func (p NativePosition) findFrame(frames []codePosition) int {
+	isMatch := p.code.matchesFrame
+	if !p.isInlined && !slices.ContainsFunc(frames, isMatch) {
+		isMatch = func(other codePosition) bool {
+			return p.code.hasAddressOf(other) && (p.code.line == other.line || p.code.line == 0)
+		}
+	}
+	var indexes []int
+	for index, frame := range frames {
+		if isMatch(frame) {
+			indexes = append(indexes, index)
+		}
+	}
+	// Code without lines has no variables of its own, so any frame at its address evaluates an expression alike.
+	isAmbiguous := p.code.line > 0 && slices.ContainsFunc(indexes, func(index int) bool { return frames[index].function != frames[indexes[0]].function })
+	if p.occurrence >= len(indexes) || isAmbiguous {
+		return -1
+	}
+	return indexes[p.occurrence]
 }
 
 // newNativePosition returns the position of the frame with index in thread.
@@ -50,6 +79,10 @@ func newNativePosition(process *pb.NativeProcess, thread *pb.NativeThread, index
 		return newCodePosition(frame.Address, frame.Function, frame.Line)
 	}
 	position := NativePosition{pid: process.Pid, tid: thread.Tid, code: getCode(thread.Frames[index])}
+	if index+1 < len(thread.Frames) {
+		caller := thread.Frames[index+1]
+		position.isInlined = caller.Address == thread.Frames[index].Address && caller.Function != thread.Frames[index].Function
+	}
 	for _, inner := range thread.Frames[:index] {
 		if position.code.matchesFrame(getCode(inner)) {
 			position.occurrence++
@@ -122,13 +155,12 @@ func (s *Stop) queryNativeFrame(ctx context.Context, thread *Thread, selector Se
 		return nil, err
 	}
 	query.Root = &pb.Query_Expression{Expression: selector.Expression}
+	var positions []codePosition
 	for _, frame := range frames {
-		if !position.code.matchesFrame(newCodePosition(frame.GetNumber("addr"), frame.GetField("func").Text, uint32(frame.GetNumber("line")))) {
-			continue
-		}
-		if position.occurrence--; position.occurrence < 0 {
-			return gdbmi.Frame{Session: session, Thread: number, Level: frame.GetNumber("level")}.QueryValue(ctx, query)
-		}
+		positions = append(positions, newCodePosition(frame.GetNumber("addr"), frame.GetField("func").Text, uint32(frame.GetNumber("line"))))
+	}
+	if index := position.findFrame(positions); index >= 0 {
+		return gdbmi.Frame{Session: session, Thread: number, Level: frames[index].GetNumber("level")}.QueryValue(ctx, query)
 	}
 	return nil, fmt.Errorf("the variables of %q are unavailable, because GDB finds no such frame at this address", position.code.function)
 }

@@ -2,6 +2,7 @@ package gdbmi
 
 import (
 	"context"
+	"fmt"
 	"regexp"
 	"strings"
 
@@ -63,4 +64,17 @@ func (f Frame) pairEntries(ctx context.Context, children []variable) (entries []
 		entries = append(entries, value)
 	}
 	return entries
+}
+
+// shortenArray replaces a long array by its first maxChildCount elements. GDB creates an object for each element, whatever range is listed.
+func (f Frame) shortenArray(ctx context.Context, array variable) (_ variable, isShortened bool, _ error) {
+	if array.isDynamic || array.hasNoPath || array.childCount <= maxChildCount || !strings.HasSuffix(array.Type, "]") {
+		return array, false, nil
+	}
+	path, err := f.Session.RunCommand(ctx, "-var-info-path-expression %s", QuoteArgument(array.object))
+	if err != nil {
+		return array, false, err
+	}
+	object, err := f.runCommand(ctx, "-var-create", "- * "+QuoteArgument(fmt.Sprintf("(%s)[0]@%d", path.GetField("path_expr").Text, maxChildCount)))
+	return newVariable(array.Name, object), true, err
 }

@@ -10,11 +10,21 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
 	"allstop/internal/client"
 	"allstop/internal/client/clientagent"
+)
+
+const (
+	// loadTimeout bounds a command that may wait for the core file and the symbols of a large program.
+	loadTimeout = 5 * time.Minute
+	// valueTimeout bounds a command that reads a value. A pretty-printer can loop forever in a container that is not constructed yet.
+	valueTimeout = 15 * time.Second
+	// printedElementCount is GDB's default limit on the characters or elements of one value.
+	printedElementCount = 200
 )
 
 // Session is one GDB. Only Close and IsClosed are safe for concurrent use.
@@ -69,8 +79,12 @@ func (s *Session) readResults(reader io.Reader) error {
 	return lines.Err()
 }
 
-// RunCommand returns the result of the command that fmt.Sprintf forms. If ctx ends first, so does the session.
+// RunCommand returns the result of the command that fmt.Sprintf forms. If ctx ends first, or GDB does not answer, so does the session.
 func (s *Session) RunCommand(ctx context.Context, format string, arguments ...any) (Value, error) {
+	return s.runWithTimeout(ctx, loadTimeout, format, arguments...)
+}
+
+func (s *Session) runWithTimeout(ctx context.Context, timeout time.Duration, format string, arguments ...any) (Value, error) {
 	if s.IsClosed() {
 		return Value{}, context.Cause(s.ctx)
 	}
@@ -78,6 +92,8 @@ func (s *Session) RunCommand(ctx context.Context, format string, arguments ...an
 	select {
 	case record := <-s.results:
 		return parseResult(record)
+	case <-time.After(timeout):
+		s.cancel(fmt.Errorf("GDB has not answered within %v, as happens for a container that is not constructed yet", timeout))
 	case <-ctx.Done():
 		s.cancel(ctx.Err())
 	case <-s.ctx.Done():

@@ -1,6 +1,7 @@
 package gdbmi
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -43,6 +44,8 @@ type variable struct {
 	displayHint string
 	// isDynamic is set if a pretty-printer supplies the children of this value, and hasNoPath if one supplies it or an ancestor.
 	isDynamic, hasNoPath bool
+	// childCount is GDB's count, unless isDynamic is set.
+	childCount uint64
 }
 
 // newVariable takes the fields with which GDB describes a variable object. If a pretty-printer
@@ -50,8 +53,8 @@ type variable struct {
 func newVariable(name string, fields Value) variable {
 	v := variable{Variable: &pb.Variable{
 		Name: safetext.EscapeLine(name), Value: safetext.EscapeLines(fields.GetField("value").Text), Type: safetext.EscapeLine(fields.GetField("type").Text),
-	}, displayHint: fields.GetField("displayhint").Text, isDynamic: fields.GetNumber("dynamic") > 0}
-	if fields.GetNumber("numchild") > 0 || v.isDynamic && v.displayHint != "string" {
+	}, displayHint: fields.GetField("displayhint").Text, isDynamic: fields.GetNumber("dynamic") > 0, childCount: fields.GetNumber("numchild")}
+	if v.childCount > 0 || v.isDynamic && v.displayHint != "string" {
 		v.object = fields.GetField("name").Text
 	} else if v.Value == "" {
 		v.Value = "<unavailable>"
@@ -61,6 +64,20 @@ func newVariable(name string, fields Value) variable {
 
 // QueryValue answers query, whose root is an expression, or else the arguments and local variables of f.
 func (f Frame) QueryValue(ctx context.Context, query *pb.Query) (*pb.QueryResult, error) {
+	result, err := f.queryPrintedValue(ctx, query)
+	if err != nil || !query.WholeText || !strings.HasSuffix(result.Variable.Value, `"...`) {
+		return result, err
+	}
+	// GDB has cut a string. Without its limit, a large container would outlast valueTimeout.
+	if _, err := f.Session.RunCommand(ctx, "-gdb-set print elements unlimited"); err != nil {
+		return nil, err
+	}
+	result, err = f.queryPrintedValue(ctx, query)
+	_, resetErr := f.Session.RunCommand(ctx, "-gdb-set print elements %d", printedElementCount)
+	return result, cmp.Or(err, resetErr)
+}
+
+func (f Frame) queryPrintedValue(ctx context.Context, query *pb.Query) (*pb.QueryResult, error) {
 	selected := variable{Variable: &pb.Variable{}}
 	var children []variable
 	var err error
@@ -96,14 +113,14 @@ func (f Frame) QueryValue(ctx context.Context, query *pb.Query) (*pb.QueryResult
 }
 
 func (f Frame) runCommand(ctx context.Context, name, arguments string) (Value, error) {
-	return f.Session.RunCommand(ctx, "%s --thread %d --frame %d %s", name, f.Thread, f.Level, arguments)
+	return f.Session.runWithTimeout(ctx, valueTimeout, "%s --thread %d --frame %d %s", name, f.Thread, f.Level, arguments)
 }
 
-// evaluateExpression gives the result the text of GDB's print.
+// evaluateExpression gives the result the text of GDB's print. A value that is too large for that still has its children.
 func (f Frame) evaluateExpression(ctx context.Context, expression string) (variable, error) {
-	printed, err := f.runCommand(ctx, "-data-evaluate-expression", QuoteArgument(expression))
-	if err != nil {
-		return variable{}, err
+	printed, printErr := f.runCommand(ctx, "-data-evaluate-expression", QuoteArgument(expression))
+	if printErr != nil && !strings.Contains(printErr.Error(), "max-value-size") {
+		return variable{}, printErr
 	}
 	object, err := f.runCommand(ctx, "-var-create", "- * "+QuoteArgument(expression))
 	result := newVariable(expression, Value{Elements: slices.Concat(printed.Elements, object.Elements)})
@@ -121,7 +138,7 @@ func (f Frame) listLocals(ctx context.Context) (locals []variable, _ error) {
 		}
 		local, err := f.evaluateExpression(ctx, name)
 		if err != nil && f.Session.IsClosed() {
-			return nil, err
+			return nil, fmt.Errorf("read %s: %w; an expression can read the other variables", name, err)
 		} else if err != nil {
 			local = variable{Variable: &pb.Variable{Name: name, Value: "<" + safetext.EscapeLine(err.Error()) + ">"}}
 		}
@@ -134,11 +151,15 @@ func (f Frame) listChildren(ctx context.Context, parent variable) (children []va
 	if parent.object == "" {
 		return nil, nil
 	}
+	parent, isShortened, err := f.shortenArray(ctx, parent)
+	if err != nil {
+		return nil, err
+	}
 	objectCount := maxChildCount
 	if parent.displayHint == "map" {
 		objectCount *= 2
 	}
-	list, err := f.Session.RunCommand(ctx, "-var-list-children --all-values %s 0 %d", QuoteArgument(parent.object), objectCount)
+	list, err := f.Session.runWithTimeout(ctx, valueTimeout, "-var-list-children --all-values %s 0 %d", QuoteArgument(parent.object), objectCount)
 	for _, fields := range list.GetField("children").Elements {
 		members := []variable{newVariable(fields.GetField("exp").Text, fields)}
 		members[0].hasNoPath = parent.hasNoPath || parent.isDynamic
@@ -153,7 +174,7 @@ func (f Frame) listChildren(ctx context.Context, parent variable) (children []va
 	if parent.displayHint == "map" {
 		children = f.pairEntries(ctx, children)
 	}
-	if list.GetNumber("has_more") > 0 {
+	if list.GetNumber("has_more") > 0 || isShortened {
 		children = append(children, variable{Variable: &pb.Variable{Name: "...", Value: fmt.Sprintf("only the first %d children are listed", maxChildCount)}})
 	}
 	return children, err

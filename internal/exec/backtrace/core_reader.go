@@ -14,12 +14,15 @@ import (
 // The notes of a core file, as Linux writes them on 64-bit architectures.
 const (
 	noteOwner      = "CORE\x00"
+	linuxNoteOwner = "LINUX\x00"
 	noteHeaderSize = 12
 	// maxNotesSize allows for about 20,000 threads.
 	maxNotesSize = 256 << 20
 
 	noteAuxiliaryVector elf.NType = 6
 	noteFiles           elf.NType = 0x46494c45
+	// NoteExtendedRegisters is NT_X86_XSTATE.
+	NoteExtendedRegisters elf.NType = 0x202
 
 	// Offsets in struct elf_prstatus. A word follows the registers.
 	statusSignalOffset    = 12
@@ -59,13 +62,27 @@ func ReadCore(file io.ReaderAt) (*Image, error) {
 	if image.parseNotes(notes); len(image.Threads) == 0 || len(image.Segments) == 0 {
 		return nil, errors.New("the core file has no thread or no memory")
 	}
-	for _, segment := range image.Segments {
-		if segment.Start == image.getAuxiliaryValue(auxiliaryVDSO) {
-			image.Mappings = append(image.Mappings, Mapping{Start: segment.Start, End: segment.End, Path: vdsoPath})
-		}
-	}
+	image.addProgramHeaders(core.Progs)
 	slices.SortFunc(image.Mappings, func(a, b Mapping) int { return cmp.Compare(a.Start, b.Start) })
 	return image, nil
+}
+
+// addProgramHeaders gives the mappings of files their permissions, and adds the other mappings.
+func (i *Image) addProgramHeaders(programs []*elf.Prog) {
+	slices.SortFunc(i.Mappings, func(a, b Mapping) int { return cmp.Compare(a.Start, b.Start) })
+	var added []Mapping
+	for _, program := range programs {
+		switch mapping := i.findMapping(program.Vaddr); {
+		case program.Type != elf.PT_LOAD:
+		case mapping != nil:
+			mapping.Flags = program.Flags
+		case program.Vaddr == i.getAuxiliaryValue(auxiliaryVDSO):
+			added = append(added, Mapping{Start: program.Vaddr, End: program.Vaddr + program.Memsz, Path: vdsoPath, Flags: program.Flags})
+		default:
+			added = append(added, Mapping{Start: program.Vaddr, End: program.Vaddr + program.Memsz, Flags: program.Flags})
+		}
+	}
+	i.Mappings = append(i.Mappings, added...)
 }
 
 func alignUp(size, alignment uint64) uint64 {

@@ -64,10 +64,14 @@ func WriteCore(ctx context.Context, core *os.File, image *Image, memory ProcessM
 }
 
 func appendNote(notes []byte, kind elf.NType, note []byte) []byte {
-	for _, field := range []int{len(noteOwner), len(note), int(kind)} {
+	owner := noteOwner
+	if kind == NoteExtendedRegisters {
+		owner = linuxNoteOwner
+	}
+	for _, field := range []int{len(owner), len(note), int(kind)} {
 		notes = byteOrder.AppendUint32(notes, uint32(field))
 	}
-	for _, field := range [][]byte{[]byte(noteOwner), note} {
+	for _, field := range [][]byte{[]byte(owner), note} {
 		notes = append(notes, field...)
 		notes = append(notes, make([]byte, -len(notes)&3)...)
 	}
@@ -94,6 +98,9 @@ func (i *Image) encodeNotes() []byte {
 		notes = appendNote(notes, elf.NT_PRSTATUS, status)
 		if thread.FloatRegisters != nil {
 			notes = appendNote(notes, elf.NT_FPREGSET, thread.FloatRegisters)
+		}
+		if thread.ExtendedRegisters != nil {
+			notes = appendNote(notes, NoteExtendedRegisters, thread.ExtendedRegisters)
 		}
 	}
 	return appendNote(appendNote(notes, noteAuxiliaryVector, i.AuxiliaryVector), noteFiles, i.encodeFileNote())

@@ -50,6 +50,8 @@ type Thread struct {
 	Name string
 	// Registers and FloatRegisters are the kernel's register sets NT_PRSTATUS and NT_FPREGSET. Either may be nil.
 	Registers, FloatRegisters []byte
+	// ExtendedRegisters is the set NT_X86_XSTATE, which has the upper parts of the vector registers, or nil.
+	ExtendedRegisters []byte
 	// Error explains why Registers is nil or incomplete.
 	Error string
 }
@@ -79,6 +81,12 @@ func (i *Image) findMapping(address uint64) *Mapping {
 		return nil
 	}
 	return &i.Mappings[index]
+}
+
+// isData reports whether address is known to be in memory that cannot be executed.
+func (i *Image) isData(address uint64) bool {
+	mapping := i.findMapping(address)
+	return mapping != nil && mapping.Flags != 0 && mapping.Flags&elf.PF_X == 0
 }
 
 // getAuxiliaryValue returns 0 if the vector lacks key.

@@ -1,8 +1,11 @@
 package backtrace
 
 import (
+	"bytes"
 	"cmp"
 	"debug/dwarf"
+	"debug/elf"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -73,6 +76,8 @@ type process struct {
 	memory addressSpace
 	// modulesByPath holds nil for a file that cannot be loaded.
 	modulesByPath map[string]*module
+	// replacedPaths has the mapped files that another has replaced.
+	replacedPaths []string
 }
 
 // UnwindProcess returns the stacks of image, given its memory file and its root directory.
@@ -84,6 +89,11 @@ func (u *Unwinder) UnwindProcess(image *Image, memory io.ReaderAt, root *os.File
 		threads[index] = &pb.NativeThread{Tid: uint32(thread.TID), Name: cleanText(thread.Name)}
 		if err := p.unwindThread(thread, threads[index]); !errors.Is(err, errOutermostFrame) {
 			threads[index].Error = cleanText(cmp.Or(thread.Error, err.Error()))
+		}
+		for _, path := range p.replacedPaths {
+			if slices.ContainsFunc(threads[index].Frames, func(frame *pb.NativeFrame) bool { return frame.Module == cleanText(path) }) {
+				threads[index].Error = cleanText(path + " has been replaced since the process loaded it, so its frames have no names, and some may be missing")
+			}
 		}
 	}
 	return threads
@@ -143,7 +153,9 @@ func (p *process) stepToCaller(registers []uint64, position moduleAddress, isInt
 			return caller, strings.Contains(entry.CIE.Augmentation, "S"), err
 		}
 	}
-	if _, err := p.memory.readWord(registers[host.programCounter]); err != nil && isInterrupted && position.module == nil {
+	// No instruction has run at an address that is not code, so the registers are still as the call has left them.
+	_, readErr := p.memory.readWord(registers[host.programCounter])
+	if isInterrupted && (readErr != nil && position.module == nil || p.image.isData(registers[host.programCounter])) {
 		caller, err = p.memory.stepFromEntry(registers)
 		return caller, false, err
 	}
@@ -172,6 +184,30 @@ func (p *process) locateAddress(address uint64) (path string, position moduleAdd
 	return mapping.Path, moduleAddress{address: offset}
 }
 
+// isReplaced reports whether the process has other headers or another build id in its memory than file, which is at filePath now.
+// Every core file has the first page of an ELF file for that purpose.
+func (p *process) isReplaced(file *mappedFile, filePath string) bool {
+	index := slices.IndexFunc(p.image.Mappings, func(mapping Mapping) bool { return mapping.Path == filePath && mapping.Offset == 0 })
+	if index < 0 {
+		return false
+	}
+	page := make([]byte, min(os.Getpagesize(), len(file.content)))
+	if size, _ := p.memory.ReadAt(page, int64(p.image.Mappings[index].Start)); size < len(page) {
+		return false
+	}
+	// The rest of the page can have code with breakpoints, and relocated data.
+	ranges := [][2]uint64{{0, uint64(binary.Size(elf.Header64{}))}}
+	for _, program := range file.Progs {
+		if program.Type == elf.PT_PHDR || program.Type == elf.PT_NOTE {
+			ranges = append(ranges, [2]uint64{program.Off, program.Off + program.Filesz})
+		}
+	}
+	return slices.ContainsFunc(ranges, func(bounds [2]uint64) bool {
+		start, end := min(bounds[0], uint64(len(page))), min(bounds[1], uint64(len(page)))
+		return !bytes.Equal(page[start:end], file.content[start:end])
+	})
+}
+
 // loadModule returns nil unless mapping shows an ELF file that still exists.
 func (p *process) loadModule(mapping *Mapping) *module {
 	if mapping.Path == vdsoPath {
@@ -187,7 +223,12 @@ func (p *process) loadModule(mapping *Mapping) *module {
 		return nil
 	}
 	defer file.Close()
-	return p.loadFile(file, mapping.Path)
+	loaded := p.loadFile(file, mapping.Path)
+	if loaded != nil && p.isReplaced(loaded.mappedFile, mapping.Path) {
+		p.replacedPaths = append(p.replacedPaths, mapping.Path)
+		return nil
+	}
+	return loaded
 }
 
 // loadFile returns nil unless file, which may be nil, is an ELF file.

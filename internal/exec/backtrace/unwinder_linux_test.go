@@ -106,6 +106,37 @@ func TestDamagedFilesCauseNoPanic(t *testing.T) {
 	}
 }
 
+const callbackSource = `#include <stdlib.h>
+char data[16];
+void run_callback(void (*callback)()) { callback(); }
+void dispatch_event() { run_callback((void (*)())TARGET); }
+int main() { dispatch_event(); }
+`
+
+// crashCallback saves the crash of a call of target, and then runs laterCommand in the directory of the program.
+func crashCallback(t *testing.T, flags, target, laterCommand string) *pb.NativeThread {
+	core, _ := runCoreScript(t, fmt.Sprintf(`cd "$0" && echo "$1" >main.cc && c++ %s '-DTARGET=%s' main.cc -o program && gdb -nx -batch -ex run -ex "gcore core" program && %s`,
+		flags, target, laterCommand), callbackSource)
+	return unwindCore(t, core)[0]
+}
+
+func TestCallOfDataHasItsCaller(t *testing.T) {
+	t.Parallel()
+	for _, target := range []string{"0", "malloc(16)", "data"} {
+		frames := crashCallback(t, "-g", target, "true").Frames
+		require.Equal(t, []string{"run_callback", "dispatch_event", "main"}, []string{frames[1].Function, frames[2].Function, frames[3].Function}, target)
+	}
+}
+
+func TestReplacedProgramGivesNoNames(t *testing.T) {
+	t.Parallel()
+	for _, flags := range []string{"-g", "-g -Wl,--build-id=none"} {
+		thread := crashCallback(t, flags, "0", "c++ "+flags+" -DTARGET=0 -Drun_callback=another_and_longer_name main.cc -o program")
+		require.Empty(t, thread.Frames[1].Function, flags)
+		require.Contains(t, thread.Error, "program has been replaced", flags)
+	}
+}
+
 // BenchmarkFirstProcess measures what a node does once for each request.
 func BenchmarkFirstProcess(b *testing.B) {
 	core, _ := crashSubject(b, "-g -O2")

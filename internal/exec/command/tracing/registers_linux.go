@@ -36,7 +36,9 @@ func ReadRegisters(t *Tracer, threads []kernel.ThreadStatus, killed <-chan struc
 			general = readRegisterSet(thread.TID, elf.NT_PRSTATUS)
 		}
 		if general != nil {
-			registers[thread.TID] = backtrace.Thread{Registers: general, FloatRegisters: readRegisterSet(thread.TID, elf.NT_FPREGSET)}
+			registers[thread.TID] = backtrace.Thread{
+				Registers: general, FloatRegisters: readRegisterSet(thread.TID, elf.NT_FPREGSET), ExtendedRegisters: readRegisterSet(thread.TID, backtrace.NoteExtendedRegisters),
+			}
 		}
 		return general != nil
 	}
@@ -74,7 +76,7 @@ func (t *Tracer) suspendTransfer(tid int) bool {
 
 // readRegisterSet returns nil unless the calling thread holds tid in a ptrace stop.
 func readRegisterSet(tid int, kind elf.NType) []byte {
-	var buffer [1024]byte
+	var buffer [16 << 10]byte // The extended registers take 11 KiB with AMX.
 	vector := unix.Iovec{Base: &buffer[0]}
 	vector.SetLen(len(buffer))
 	if _, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_GETREGSET, uintptr(tid), uintptr(kind), uintptr(unsafe.Pointer(&vector)), 0, 0); errno != 0 {
