@@ -218,6 +218,7 @@ These describe designs that have been replaced. Their measurements explain why.
 | [forced-sigtrap](forced-sigtrap.md) | Traps that keep a program's mask and handler of `SIGTRAP` |
 | [native-steps](native-steps.md) | Steps and logpoints in native code, and hits that come together |
 | [native-review](native-review.md) | An independent test of native debugging, against GDB and under faults |
+| [native-names](native-names.md) | How a condition resolves a name, and where debug information cannot decide |
 | [staged-sources](staged-sources.md) | Which source a native breakpoint means |
 | [stop-packets](stop-packets.md) | Fewer packets and goroutines in a stop |
 | [slow-outliers](slow-outliers.md) | Leaving the slowest machines |

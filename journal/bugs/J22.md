@@ -1,0 +1,1 @@
+condition-reads-wrong-cpp-variable.md
