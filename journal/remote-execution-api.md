@@ -59,7 +59,7 @@ The hint is part of the key only when it is set, so existing entries stay valid.
 | A read past the end; an unknown operation | `OUT_OF_RANGE`; `NOT_FOUND` | `INVALID_ARGUMENT` | Kept, as specified |
 | A program that is missing or not executable | Exit code 127 or 126 | `INVALID_ARGUMENT` | Kept: the client shows the reason from stderr. |
 | A signal; a timeout | Exit code 128 + the signal | -1; 0 | Kept. Both give `DEADLINE_EXCEEDED` and the outputs at a timeout. |
-| A FIFO as an output, on a node | Absent | `INVALID_ARGUMENT` | Kept: a FIFO is no output of any command, and a client reports the missing file. |
+| A FIFO as an output, on a node | Absent | `INVALID_ARGUMENT` | Kept at first, and [fixed later](bugs/J60.md). |
 
 ## Real workspaces
 

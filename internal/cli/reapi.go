@@ -65,6 +65,10 @@ func createREAPIDirectory() (string, error) {
 
 // startActionBuild returns a build that prints a summary at its end.
 func (app *application) startActionBuild(ctx context.Context, directory string) (*remoteaction.Build, error) {
+	// The user may have removed the directory since the last build.
+	if err := os.MkdirAll(reapi.GetWorkDirectory(directory), 0o700); err != nil {
+		return nil, err
+	}
 	link := app.newPoolLink(&poolFlags{nodeCount: defaultNodeCount}, true)
 	config := link.newConfig(ctx, func(*pb.BuildStatus) error { return nil })
 	config.Explains = os.Getenv(explainVariable) == "1"

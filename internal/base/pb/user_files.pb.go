@@ -96,6 +96,8 @@ const (
 	ProcessConvention_PROCESS_CONVENTION_CTEST ProcessConvention = 1
 	// The first process leads a new session, which has no controlling terminal.
 	ProcessConvention_PROCESS_CONVENTION_MESON ProcessConvention = 2
+	// The command has the umask 022 and no default variables. Its processes end with the first one, and get SIGTERM at a timeout.
+	ProcessConvention_PROCESS_CONVENTION_BAZEL ProcessConvention = 3
 )
 
 // Enum value maps for ProcessConvention.
@@ -104,11 +106,13 @@ var (
 		0: "PROCESS_CONVENTION_UNSPECIFIED",
 		1: "PROCESS_CONVENTION_CTEST",
 		2: "PROCESS_CONVENTION_MESON",
+		3: "PROCESS_CONVENTION_BAZEL",
 	}
 	ProcessConvention_value = map[string]int32{
 		"PROCESS_CONVENTION_UNSPECIFIED": 0,
 		"PROCESS_CONVENTION_CTEST":       1,
 		"PROCESS_CONVENTION_MESON":       2,
+		"PROCESS_CONVENTION_BAZEL":       3,
 	}
 )
 
@@ -581,6 +585,8 @@ type FileHints struct {
 	HasClientDescriptors bool `protobuf:"varint,53,opt,name=has_client_descriptors,json=hasClientDescriptors" json:"has_client_descriptors,omitempty"`
 	// Set with is_test.
 	TestOptions *TestOptions `protobuf:"bytes,30,opt,name=test_options,json=testOptions" json:"test_options,omitempty"`
+	// Set for an action of the Remote Execution API.
+	ActionOptions *ActionOptions `protobuf:"bytes,60,opt,name=action_options,json=actionOptions" json:"action_options,omitempty"`
 	// That of the directory of a compilation's source, in which the compiler looks first.
 	Filters []*NameFilter `protobuf:"bytes,11,rep,name=filters" json:"filters,omitempty"`
 	// The declared outputs that are directories. A new modification time of one counts as a change.
@@ -738,6 +744,13 @@ func (x *FileHints) GetTestOptions() *TestOptions {
 	return nil
 }
 
+func (x *FileHints) GetActionOptions() *ActionOptions {
+	if x != nil {
+		return x.ActionOptions
+	}
+	return nil
+}
+
 func (x *FileHints) GetFilters() []*NameFilter {
 	if x != nil {
 		return x.Filters
@@ -748,6 +761,86 @@ func (x *FileHints) GetFilters() []*NameFilter {
 func (x *FileHints) GetOutputDirectories() []string {
 	if x != nil {
 		return x.OutputDirectories
+	}
+	return nil
+}
+
+// ActionOptions makes a node treat a command as an arbitrary program, which gets no variable but those of its request.
+type ActionOptions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set if the action must run on a node. The node then accepts what only the client would do exactly alike.
+	HasNoFallback bool `protobuf:"varint,1,opt,name=has_no_fallback,json=hasNoFallback" json:"has_no_fallback,omitempty"`
+	// The absolute paths of the declared outputs.
+	Outputs []string `protobuf:"bytes,2,rep,name=outputs" json:"outputs,omitempty"`
+	// As in TestOptions.
+	UserId        uint32 `protobuf:"varint,3,opt,name=user_id,json=userId" json:"user_id,omitempty"`
+	GroupId       uint32 `protobuf:"varint,4,opt,name=group_id,json=groupId" json:"group_id,omitempty"`
+	HostName      []byte `protobuf:"bytes,5,opt,name=host_name,json=hostName" json:"host_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActionOptions) Reset() {
+	*x = ActionOptions{}
+	mi := &file_allstop_v1_user_files_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActionOptions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActionOptions) ProtoMessage() {}
+
+func (x *ActionOptions) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_user_files_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActionOptions.ProtoReflect.Descriptor instead.
+func (*ActionOptions) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ActionOptions) GetHasNoFallback() bool {
+	if x != nil {
+		return x.HasNoFallback
+	}
+	return false
+}
+
+func (x *ActionOptions) GetOutputs() []string {
+	if x != nil {
+		return x.Outputs
+	}
+	return nil
+}
+
+func (x *ActionOptions) GetUserId() uint32 {
+	if x != nil {
+		return x.UserId
+	}
+	return 0
+}
+
+func (x *ActionOptions) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *ActionOptions) GetHostName() []byte {
+	if x != nil {
+		return x.HostName
 	}
 	return nil
 }
@@ -781,7 +874,7 @@ type TestOptions struct {
 
 func (x *TestOptions) Reset() {
 	*x = TestOptions{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[5]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +886,7 @@ func (x *TestOptions) String() string {
 func (*TestOptions) ProtoMessage() {}
 
 func (x *TestOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[5]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +899,7 @@ func (x *TestOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestOptions.ProtoReflect.Descriptor instead.
 func (*TestOptions) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TestOptions) GetHasPrivateNetwork() bool {
@@ -922,7 +1015,7 @@ type TestQuery struct {
 
 func (x *TestQuery) Reset() {
 	*x = TestQuery{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[6]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1027,7 @@ func (x *TestQuery) String() string {
 func (*TestQuery) ProtoMessage() {}
 
 func (x *TestQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[6]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1040,7 @@ func (x *TestQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestQuery.ProtoReflect.Descriptor instead.
 func (*TestQuery) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TestQuery) GetRunId() uint64 {
@@ -992,7 +1085,7 @@ type TestAnswer struct {
 
 func (x *TestAnswer) Reset() {
 	*x = TestAnswer{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[7]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1097,7 @@ func (x *TestAnswer) String() string {
 func (*TestAnswer) ProtoMessage() {}
 
 func (x *TestAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[7]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1110,7 @@ func (x *TestAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestAnswer.ProtoReflect.Descriptor instead.
 func (*TestAnswer) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TestAnswer) GetRefusal() string {
@@ -1066,7 +1159,7 @@ type FileQuery struct {
 
 func (x *FileQuery) Reset() {
 	*x = FileQuery{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[8]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1171,7 @@ func (x *FileQuery) String() string {
 func (*FileQuery) ProtoMessage() {}
 
 func (x *FileQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[8]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1184,7 @@ func (x *FileQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileQuery.ProtoReflect.Descriptor instead.
 func (*FileQuery) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FileQuery) GetKind() FileQueryKind {
@@ -1179,7 +1272,7 @@ type StatusQuery struct {
 
 func (x *StatusQuery) Reset() {
 	*x = StatusQuery{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[9]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1284,7 @@ func (x *StatusQuery) String() string {
 func (*StatusQuery) ProtoMessage() {}
 
 func (x *StatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[9]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1297,7 @@ func (x *StatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusQuery.ProtoReflect.Descriptor instead.
 func (*StatusQuery) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StatusQuery) GetListsEntries() bool {
@@ -1253,7 +1346,7 @@ type FileStatus struct {
 
 func (x *FileStatus) Reset() {
 	*x = FileStatus{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[10]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1358,7 @@ func (x *FileStatus) String() string {
 func (*FileStatus) ProtoMessage() {}
 
 func (x *FileStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[10]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1371,7 @@ func (x *FileStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileStatus.ProtoReflect.Descriptor instead.
 func (*FileStatus) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FileStatus) GetPath() string {
@@ -1352,7 +1445,7 @@ type SourceCandidate struct {
 
 func (x *SourceCandidate) Reset() {
 	*x = SourceCandidate{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[11]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1457,7 @@ func (x *SourceCandidate) String() string {
 func (*SourceCandidate) ProtoMessage() {}
 
 func (x *SourceCandidate) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[11]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1470,7 @@ func (x *SourceCandidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceCandidate.ProtoReflect.Descriptor instead.
 func (*SourceCandidate) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SourceCandidate) GetPath() string {
@@ -1425,7 +1518,7 @@ type FileAnswer struct {
 
 func (x *FileAnswer) Reset() {
 	*x = FileAnswer{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[12]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1530,7 @@ func (x *FileAnswer) String() string {
 func (*FileAnswer) ProtoMessage() {}
 
 func (x *FileAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[12]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1543,7 @@ func (x *FileAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileAnswer.ProtoReflect.Descriptor instead.
 func (*FileAnswer) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FileAnswer) GetFacts() []*FileFact {
@@ -1506,7 +1599,7 @@ type FileAnswerBatch struct {
 
 func (x *FileAnswerBatch) Reset() {
 	*x = FileAnswerBatch{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[13]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1611,7 @@ func (x *FileAnswerBatch) String() string {
 func (*FileAnswerBatch) ProtoMessage() {}
 
 func (x *FileAnswerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[13]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1624,7 @@ func (x *FileAnswerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileAnswerBatch.ProtoReflect.Descriptor instead.
 func (*FileAnswerBatch) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FileAnswerBatch) GetAnswers() [][]byte {
@@ -1567,13 +1660,15 @@ type FileReport struct {
 	HasYielded bool `protobuf:"varint,32,opt,name=has_yielded,json=hasYielded" json:"has_yielded,omitempty"`
 	// Set if the node has discarded such a failure of this command.
 	HasDiscardedFailure bool `protobuf:"varint,33,opt,name=has_discarded_failure,json=hasDiscardedFailure" json:"has_discarded_failure,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// For a test, the path and time_rank of each directory that it has created, or whose entries it has changed.
+	TouchedDirectories []*FileFact `protobuf:"bytes,34,rep,name=touched_directories,json=touchedDirectories" json:"touched_directories,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FileReport) Reset() {
 	*x = FileReport{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[14]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1680,7 @@ func (x *FileReport) String() string {
 func (*FileReport) ProtoMessage() {}
 
 func (x *FileReport) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[14]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1693,7 @@ func (x *FileReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileReport.ProtoReflect.Descriptor instead.
 func (*FileReport) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FileReport) GetFallbackReason() string {
@@ -1692,6 +1787,13 @@ func (x *FileReport) GetHasDiscardedFailure() bool {
 	return false
 }
 
+func (x *FileReport) GetTouchedDirectories() []*FileFact {
+	if x != nil {
+		return x.TouchedDirectories
+	}
+	return nil
+}
+
 // FileState is what a client keeps about its files between builds. The file holds it as one Zstandard frame.
 type FileState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1708,7 +1810,7 @@ type FileState struct {
 
 func (x *FileState) Reset() {
 	*x = FileState{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[15]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1822,7 @@ func (x *FileState) String() string {
 func (*FileState) ProtoMessage() {}
 
 func (x *FileState) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[15]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1835,7 @@ func (x *FileState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileState.ProtoReflect.Descriptor instead.
 func (*FileState) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FileState) GetFormatVersion() uint32 {
@@ -1781,7 +1883,7 @@ type HashedFile struct {
 
 func (x *HashedFile) Reset() {
 	*x = HashedFile{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[16]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1895,7 @@ func (x *HashedFile) String() string {
 func (*HashedFile) ProtoMessage() {}
 
 func (x *HashedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[16]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1908,7 @@ func (x *HashedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashedFile.ProtoReflect.Descriptor instead.
 func (*HashedFile) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HashedFile) GetPath() string {
@@ -1894,7 +1996,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x06hashes\x18\x02 \x03(\aR\x06hashes\"H\n" +
 	"\rInvalidations\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12!\n" +
-	"\frecent_paths\x18\x02 \x03(\tR\vrecentPaths\"\xf5\x05\n" +
+	"\frecent_paths\x18\x02 \x03(\tR\vrecentPaths\"\xb7\x06\n" +
 	"\tFileHints\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05umask\x18\x02 \x01(\rR\x05umask\x12*\n" +
@@ -1914,9 +2016,16 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x0fhas_client_slot\x18\x16 \x01(\bR\rhasClientSlot\x12\x1b\n" +
 	"\tis_action\x182 \x01(\bR\bisAction\x124\n" +
 	"\x16has_client_descriptors\x185 \x01(\bR\x14hasClientDescriptors\x12:\n" +
-	"\ftest_options\x18\x1e \x01(\v2\x17.allstop.v1.TestOptionsR\vtestOptions\x120\n" +
+	"\ftest_options\x18\x1e \x01(\v2\x17.allstop.v1.TestOptionsR\vtestOptions\x12@\n" +
+	"\x0eaction_options\x18< \x01(\v2\x19.allstop.v1.ActionOptionsR\ractionOptions\x120\n" +
 	"\afilters\x18\v \x03(\v2\x16.allstop.v1.NameFilterR\afilters\x12-\n" +
-	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"\xa5\x04\n" +
+	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"\xa2\x01\n" +
+	"\rActionOptions\x12&\n" +
+	"\x0fhas_no_fallback\x18\x01 \x01(\bR\rhasNoFallback\x12\x18\n" +
+	"\aoutputs\x18\x02 \x03(\tR\aoutputs\x12\x17\n" +
+	"\auser_id\x18\x03 \x01(\rR\x06userId\x12\x19\n" +
+	"\bgroup_id\x18\x04 \x01(\rR\agroupId\x12\x1b\n" +
+	"\thost_name\x18\x05 \x01(\fR\bhostName\"\xa5\x04\n" +
 	"\vTestOptions\x12.\n" +
 	"\x13has_private_network\x18\x01 \x01(\bR\x11hasPrivateNetwork\x12\x17\n" +
 	"\auser_id\x18\v \x01(\rR\x06userId\x12\x19\n" +
@@ -1989,7 +2098,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x04test\x18\x14 \x01(\v2\x16.allstop.v1.TestAnswerR\x04test\x122\n" +
 	"\bstatuses\x18\x15 \x03(\v2\x16.allstop.v1.FileStatusR\bstatuses\"7\n" +
 	"\x0fFileAnswerBatch\x12\x18\n" +
-	"\aanswers\x18\x01 \x03(\fR\aanswersJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x84\x04\n" +
+	"\aanswers\x18\x01 \x03(\fR\aanswersJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xcb\x04\n" +
 	"\n" +
 	"FileReport\x12'\n" +
 	"\x0ffallback_reason\x18\x01 \x01(\tR\x0efallbackReason\x12\x1b\n" +
@@ -2007,7 +2116,8 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x10needs_prefix_map\x18- \x01(\bR\x0eneedsPrefixMap\x12\x1f\n" +
 	"\vhas_yielded\x18  \x01(\bR\n" +
 	"hasYielded\x122\n" +
-	"\x15has_discarded_failure\x18! \x01(\bR\x13hasDiscardedFailure\"\x99\x01\n" +
+	"\x15has_discarded_failure\x18! \x01(\bR\x13hasDiscardedFailure\x12E\n" +
+	"\x13touched_directories\x18\" \x03(\v2\x14.allstop.v1.FileFactR\x12touchedDirectories\"\x99\x01\n" +
 	"\tFileState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12,\n" +
@@ -2030,11 +2140,12 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x13FILE_KIND_DIRECTORY\x10\x02\x12\x12\n" +
 	"\x0eFILE_KIND_LINK\x10\x03\x12\x15\n" +
 	"\x11FILE_KIND_LISTING\x10\x04\x12\x16\n" +
-	"\x12FILE_KIND_WITHHELD\x10\x05*s\n" +
+	"\x12FILE_KIND_WITHHELD\x10\x05*\x91\x01\n" +
 	"\x11ProcessConvention\x12\"\n" +
 	"\x1ePROCESS_CONVENTION_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18PROCESS_CONVENTION_CTEST\x10\x01\x12\x1c\n" +
-	"\x18PROCESS_CONVENTION_MESON\x10\x02*\xc6\x01\n" +
+	"\x18PROCESS_CONVENTION_MESON\x10\x02\x12\x1c\n" +
+	"\x18PROCESS_CONVENTION_BAZEL\x10\x03*\xc6\x01\n" +
 	"\rFileQueryKind\x12\x1f\n" +
 	"\x1bFILE_QUERY_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16FILE_QUERY_KIND_LOOKUP\x10\x01\x12\x1b\n" +
@@ -2056,7 +2167,7 @@ func file_allstop_v1_user_files_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_user_files_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_allstop_v1_user_files_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_allstop_v1_user_files_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_allstop_v1_user_files_proto_goTypes = []any{
 	(FileKind)(0),           // 0: allstop.v1.FileKind
 	(ProcessConvention)(0),  // 1: allstop.v1.ProcessConvention
@@ -2066,48 +2177,51 @@ var file_allstop_v1_user_files_proto_goTypes = []any{
 	(*NameFilter)(nil),      // 5: allstop.v1.NameFilter
 	(*Invalidations)(nil),   // 6: allstop.v1.Invalidations
 	(*FileHints)(nil),       // 7: allstop.v1.FileHints
-	(*TestOptions)(nil),     // 8: allstop.v1.TestOptions
-	(*TestQuery)(nil),       // 9: allstop.v1.TestQuery
-	(*TestAnswer)(nil),      // 10: allstop.v1.TestAnswer
-	(*FileQuery)(nil),       // 11: allstop.v1.FileQuery
-	(*StatusQuery)(nil),     // 12: allstop.v1.StatusQuery
-	(*FileStatus)(nil),      // 13: allstop.v1.FileStatus
-	(*SourceCandidate)(nil), // 14: allstop.v1.SourceCandidate
-	(*FileAnswer)(nil),      // 15: allstop.v1.FileAnswer
-	(*FileAnswerBatch)(nil), // 16: allstop.v1.FileAnswerBatch
-	(*FileReport)(nil),      // 17: allstop.v1.FileReport
-	(*FileState)(nil),       // 18: allstop.v1.FileState
-	(*HashedFile)(nil),      // 19: allstop.v1.HashedFile
-	(*ArtifactRef)(nil),     // 20: allstop.v1.ArtifactRef
+	(*ActionOptions)(nil),   // 8: allstop.v1.ActionOptions
+	(*TestOptions)(nil),     // 9: allstop.v1.TestOptions
+	(*TestQuery)(nil),       // 10: allstop.v1.TestQuery
+	(*TestAnswer)(nil),      // 11: allstop.v1.TestAnswer
+	(*FileQuery)(nil),       // 12: allstop.v1.FileQuery
+	(*StatusQuery)(nil),     // 13: allstop.v1.StatusQuery
+	(*FileStatus)(nil),      // 14: allstop.v1.FileStatus
+	(*SourceCandidate)(nil), // 15: allstop.v1.SourceCandidate
+	(*FileAnswer)(nil),      // 16: allstop.v1.FileAnswer
+	(*FileAnswerBatch)(nil), // 17: allstop.v1.FileAnswerBatch
+	(*FileReport)(nil),      // 18: allstop.v1.FileReport
+	(*FileState)(nil),       // 19: allstop.v1.FileState
+	(*HashedFile)(nil),      // 20: allstop.v1.HashedFile
+	(*ArtifactRef)(nil),     // 21: allstop.v1.ArtifactRef
 }
 var file_allstop_v1_user_files_proto_depIdxs = []int32{
 	0,  // 0: allstop.v1.FileFact.kind:type_name -> allstop.v1.FileKind
 	4,  // 1: allstop.v1.FileFact.entries:type_name -> allstop.v1.DirectoryEntry
-	20, // 2: allstop.v1.FileFact.artifact:type_name -> allstop.v1.ArtifactRef
+	21, // 2: allstop.v1.FileFact.artifact:type_name -> allstop.v1.ArtifactRef
 	0,  // 3: allstop.v1.DirectoryEntry.kind:type_name -> allstop.v1.FileKind
 	3,  // 4: allstop.v1.FileHints.facts:type_name -> allstop.v1.FileFact
 	6,  // 5: allstop.v1.FileHints.invalidations:type_name -> allstop.v1.Invalidations
-	8,  // 6: allstop.v1.FileHints.test_options:type_name -> allstop.v1.TestOptions
-	5,  // 7: allstop.v1.FileHints.filters:type_name -> allstop.v1.NameFilter
-	1,  // 8: allstop.v1.TestOptions.convention:type_name -> allstop.v1.ProcessConvention
-	2,  // 9: allstop.v1.FileQuery.kind:type_name -> allstop.v1.FileQueryKind
-	20, // 10: allstop.v1.FileQuery.lost_artifact:type_name -> allstop.v1.ArtifactRef
-	14, // 11: allstop.v1.FileQuery.source_candidate:type_name -> allstop.v1.SourceCandidate
-	9,  // 12: allstop.v1.FileQuery.test:type_name -> allstop.v1.TestQuery
-	12, // 13: allstop.v1.FileQuery.status:type_name -> allstop.v1.StatusQuery
-	0,  // 14: allstop.v1.StatusQuery.reserved_kind:type_name -> allstop.v1.FileKind
-	3,  // 15: allstop.v1.FileAnswer.facts:type_name -> allstop.v1.FileFact
-	5,  // 16: allstop.v1.FileAnswer.filters:type_name -> allstop.v1.NameFilter
-	10, // 17: allstop.v1.FileAnswer.test:type_name -> allstop.v1.TestAnswer
-	13, // 18: allstop.v1.FileAnswer.statuses:type_name -> allstop.v1.FileStatus
-	3,  // 19: allstop.v1.FileReport.changes:type_name -> allstop.v1.FileFact
-	19, // 20: allstop.v1.FileState.files:type_name -> allstop.v1.HashedFile
-	20, // 21: allstop.v1.HashedFile.artifact:type_name -> allstop.v1.ArtifactRef
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	9,  // 6: allstop.v1.FileHints.test_options:type_name -> allstop.v1.TestOptions
+	8,  // 7: allstop.v1.FileHints.action_options:type_name -> allstop.v1.ActionOptions
+	5,  // 8: allstop.v1.FileHints.filters:type_name -> allstop.v1.NameFilter
+	1,  // 9: allstop.v1.TestOptions.convention:type_name -> allstop.v1.ProcessConvention
+	2,  // 10: allstop.v1.FileQuery.kind:type_name -> allstop.v1.FileQueryKind
+	21, // 11: allstop.v1.FileQuery.lost_artifact:type_name -> allstop.v1.ArtifactRef
+	15, // 12: allstop.v1.FileQuery.source_candidate:type_name -> allstop.v1.SourceCandidate
+	10, // 13: allstop.v1.FileQuery.test:type_name -> allstop.v1.TestQuery
+	13, // 14: allstop.v1.FileQuery.status:type_name -> allstop.v1.StatusQuery
+	0,  // 15: allstop.v1.StatusQuery.reserved_kind:type_name -> allstop.v1.FileKind
+	3,  // 16: allstop.v1.FileAnswer.facts:type_name -> allstop.v1.FileFact
+	5,  // 17: allstop.v1.FileAnswer.filters:type_name -> allstop.v1.NameFilter
+	11, // 18: allstop.v1.FileAnswer.test:type_name -> allstop.v1.TestAnswer
+	14, // 19: allstop.v1.FileAnswer.statuses:type_name -> allstop.v1.FileStatus
+	3,  // 20: allstop.v1.FileReport.changes:type_name -> allstop.v1.FileFact
+	3,  // 21: allstop.v1.FileReport.touched_directories:type_name -> allstop.v1.FileFact
+	20, // 22: allstop.v1.FileState.files:type_name -> allstop.v1.HashedFile
+	21, // 23: allstop.v1.HashedFile.artifact:type_name -> allstop.v1.ArtifactRef
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_user_files_proto_init() }
@@ -2122,7 +2236,7 @@ func file_allstop_v1_user_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_user_files_proto_rawDesc), len(file_allstop_v1_user_files_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,6 +29,15 @@ func (t *WriteTable) InstallChanges(a *Acceptance, staged StagedChanges, area *S
 			return nil, fmt.Errorf("it updates %s, which a command on this machine may have open", staged[index].Path)
 		}
 	}
+	if len(a.Verification.DirectoryTimeRanks) > 0 {
+		t.directoryTimeMutex.Lock()
+		defer t.directoryTimeMutex.Unlock()
+		defer func(times map[string]int64) {
+			if err == nil {
+				applyDirectoryTimes(times)
+			}
+		}(planDirectoryTimes(a.Verification))
+	}
 	plan := newInstallationPlan(t, a.Verification, isOutput, runTime)
 	for index := range staged {
 		if err := staged[index].prepareInode(area); err != nil {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,9 +24,10 @@ const stagingSubdirectoryCount = 8
 type StagingArea struct {
 	parent string
 	// lock is that of the directory, whose name is random. A process id is not unique among containers.
-	lock         *flock.Flock
-	pathCount    atomic.Uint64
-	reservations reservations
+	lock             *flock.Flock
+	pathCount        atomic.Uint64
+	reservations     reservations
+	restorationMutex sync.Mutex
 }
 
 // NewStagingArea returns an area below the directory parent, which must be on the file system of the build directory.
@@ -56,6 +58,18 @@ func (s *StagingArea) CreateDirectory() (err error) {
 		err = cmp.Or(err, os.Mkdir(path.Join(directory, strconv.Itoa(index)), 0o700))
 	}
 	return err
+}
+
+// RestoreDirectory repeats CreateDirectory if another process has removed the directory.
+func (s *StagingArea) RestoreDirectory() error {
+	s.restorationMutex.Lock()
+	defer s.restorationMutex.Unlock()
+	for index := range stagingSubdirectoryCount {
+		if !isPresent(path.Join(s.getDirectory(), strconv.Itoa(index))) {
+			return s.CreateDirectory()
+		}
+	}
+	return nil
 }
 
 func (s *StagingArea) getDirectory() string { return s.lock.Path() }

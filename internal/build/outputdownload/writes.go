@@ -26,6 +26,8 @@ type WriteTable struct {
 	// localMutex guards localCommandCount, and keeps local commands from starting while an update of an undeclared file is installed.
 	localMutex        sync.Mutex
 	localCommandCount int
+	// directoryTimeMutex follows localMutex. It keeps one test's installation from undoing the times of another's.
+	directoryTimeMutex sync.Mutex
 }
 
 // pathWrites has the accepted changes of one path.

@@ -36,6 +36,9 @@ type dispatcher struct {
 	// batches holds those since main's checkpoint, which a restart of main asks for again. The first has the number firstNumber.
 	batches     []*batch
 	firstNumber int
+	// failedSerials are the threads of the present main with keepFailure. They fail the build at its end, unless forgivesFailures is set.
+	failedSerials    []int
+	forgivesFailures bool
 	// result is nil until endMain, which also sets failure.
 	result  starlark.Value
 	failure string
@@ -80,11 +83,13 @@ func (d *dispatcher) spawnThread(name string, variables starlark.Tuple, size int
 type releaseMode int
 
 const (
-	// leaveThread is for a thread that will succeed, or whose failure is that of the build.
+	// leaveThread is for a thread that will succeed.
 	leaveThread releaseMode = iota
 	cancelThread
 	// collectFailure is for a thread that has failed for another reason than its command.
 	collectFailure
+	// keepFailure is for a thread whose failure is that of the build, unless ForgiveFailures is called.
+	keepFailure
 )
 
 // releaseThread ends the use of t. Any further call of the thread makes it succeed.
@@ -101,6 +106,8 @@ func (d *dispatcher) releaseThread(t *taskThread, mode releaseMode) {
 	case mode == cancelThread:
 		d.next.cancellations = append(d.next.cancellations, t.serial)
 		d.nextChanged.NotifyReceiver()
+	case mode == keepFailure:
+		d.failedSerials = append(d.failedSerials, t.serial)
 	case mode == collectFailure:
 		d.next.joins = append(d.next.joins, t.serial)
 	default:
@@ -108,11 +115,21 @@ func (d *dispatcher) releaseThread(t *taskThread, mode releaseMode) {
 	}
 }
 
+// ForgiveFailures lets the build succeed although threads have failed.
+func (s *Session) ForgiveFailures() {
+	d := s.dispatcher
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.forgivesFailures = true
+}
+
 // endMain makes main fail with failure unless that is empty, and otherwise return result.
 func (d *dispatcher) endMain(result starlark.Value, failure string) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.result, d.failure = result, failure
+	if d.result, d.failure = result, failure; d.forgivesFailures {
+		d.next.joins, d.failures = append(d.next.joins, d.failedSerials...), nil
+	}
 	d.nextChanged.NotifyReceiver()
 }
 

@@ -20,6 +20,9 @@ import (
 // errThreadEnded means that the thread of a task has ended without being told to.
 var errThreadEnded = errors.New("its thread has failed")
 
+// ErrThreadRestarted is the fallback after a debugger has restarted a thread during its run on a node.
+var ErrThreadRestarted = NewFallbackError("its thread was restarted")
+
 // Task is one edge or test, over all the runs of its command.
 type Task struct {
 	*Session
@@ -104,7 +107,7 @@ func (t *Task) takeStep(ctx context.Context, next Step) (*ThreadCall, error) {
 		case t.thread.openCall = <-t.thread.calls:
 			if t.hasThreadCalled = true; next.kind == stepRemote && t.thread.openCall.kind != stepRemote {
 				// Nodes may have cached what the user has edited, and a command that hangs would never get that corrected.
-				return nil, NewFallbackError("its thread was restarted")
+				return nil, ErrThreadRestarted
 			}
 		case backup.openCall = <-backup.calls:
 			if backup.openCall.kind == next.kind {
@@ -291,7 +294,7 @@ func (t *Task) FailThread(ctx context.Context, failure Step) (isFinal bool, err 
 	}
 	message, _ := starlark.AsString(failure.fields["failure"])
 	t.dispatcher.recordFailure(t.name + ": " + message)
-	t.releaseThread(leaveThread)
+	t.releaseThread(keepFailure)
 	return true, nil
 }
 

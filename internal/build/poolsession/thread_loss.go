@@ -30,6 +30,7 @@ func (d *dispatcher) adoptMain(mainShard ids.Shard) bool {
 			close(t.lost)
 		}
 	}
+	d.failedSerials = nil
 	clear(d.threadsByID)
 	clear(d.unknownEnds)
 	return true

@@ -60,7 +60,7 @@ func (b blobDirectory) loadAction(d digest) (*action, error) {
 	loader := &treeLoader{blobs: b, directories: map[digest]*inputDirectory{}, isChecked: map[digest]bool{}}
 	commandDigest, err := parseDigest(a.CommandDigest)
 	if err == nil {
-		err = loader.recordMissing(b.readMessage(commandDigest, a.command))
+		err = loader.missing.recordError(b.readMessage(commandDigest, a.command))
 	}
 	if err == nil {
 		a.root, err = loader.loadDirectory(a.InputRootDigest, 0)
@@ -73,10 +73,10 @@ func (b blobDirectory) loadAction(d digest) (*action, error) {
 	return a, cmp.Or(a.parseCommand(), a.parsePaths())
 }
 
-// recordMissing returns err unless that is a missingError.
-func (l *treeLoader) recordMissing(err error) error {
+// recordError returns err unless that is a missingError, whose blobs it adds to e.
+func (e *missingError) recordError(err error) error {
 	if missing, isMissing := errors.AsType[missingError](err); isMissing {
-		l.missing = append(l.missing, missing...)
+		*e = append(*e, missing...)
 		return nil
 	}
 	return err
@@ -92,7 +92,7 @@ func (l *treeLoader) loadDirectory(message *repb.Digest, depth int) (*inputDirec
 		return nil, errTreeSize
 	}
 	directory := &inputDirectory{Directory: &repb.Directory{}}
-	if err := cmp.Or(l.recordMissing(l.blobs.readMessage(d, directory.Directory)), checkDirectory(d, directory.Directory)); err != nil {
+	if err := cmp.Or(l.missing.recordError(l.blobs.readMessage(d, directory.Directory)), checkDirectory(d, directory.Directory)); err != nil {
 		return nil, err
 	}
 	directory.entryCount = len(directory.Files) + len(directory.Directories) + len(directory.Symlinks)

@@ -88,9 +88,13 @@ func (b blobDirectory) getPath(d digest) string {
 	return filepath.Join(string(b), fmt.Sprintf("%s-%d", d.hash, d.size))
 }
 
-// renewBlob extends the life of the blob, and reports whether it exists.
+// renewBlob extends the life of the blob, and reports whether it exists with its size. A power loss may have truncated it.
 func (b blobDirectory) renewBlob(d digest) bool {
-	return d == emptyDigest || os.Chtimes(b.getPath(d), time.Time{}, time.Now()) == nil
+	if d == emptyDigest {
+		return true
+	}
+	info, err := os.Stat(b.getPath(d))
+	return err == nil && info.Size() == d.size && os.Chtimes(b.getPath(d), time.Time{}, time.Now()) == nil
 }
 
 func copyAndHash(destination io.Writer, source io.Reader) (digest, error) {
@@ -106,6 +110,10 @@ func (b blobDirectory) storeBlob(source io.Reader, expected *digest) (digest, er
 			return digest{}, newInvalidArgument("blob %v exceeds the limit of %d bytes", expected, int64(limits.ArtifactSize))
 		}
 		source = io.LimitReader(source, expected.size+1)
+	}
+	// The user may have removed the directory.
+	if err := os.MkdirAll(string(b), 0o700); err != nil {
+		return digest{}, err
 	}
 	file, err := os.CreateTemp(string(b), "upload-")
 	if err != nil {

@@ -126,7 +126,7 @@ func (s *server) executeAction(ctx context.Context, v *invocation, a *action, co
 }
 
 // runAction sets all of response but its status.
-func (s *server) runAction(ctx context.Context, v *invocation, a *action, command *Command, response *repb.ExecuteResponse) error {
+func (s *server) runAction(ctx context.Context, v *invocation, a *action, command *Command, response *repb.ExecuteResponse) (err error) {
 	queuedTime := timestamppb.Now()
 	build, err := v.getBuild()
 	if err != nil {
@@ -142,7 +142,14 @@ func (s *server) runAction(ctx context.Context, v *invocation, a *action, comman
 	if err != nil {
 		return err
 	}
-	defer root.removeRoot()
+	defer func() {
+		// Outputs that are missing for that reason must not be the result.
+		if root.isRemoved() {
+			response.Result, err = nil, ErrFilesLost
+		}
+		root.removeRoot()
+	}()
+	command.HasLostFiles = root.isRemoved
 	command.ResetFiles = func() error { return root.writeInputs(s.blobs, a) }
 	if err := command.ResetFiles(); err != nil {
 		return err

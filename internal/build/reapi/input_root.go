@@ -38,12 +38,20 @@ func lockDirectory(directory string) (*flock.Flock, error) {
 	} else if !isLocked {
 		return nil, err
 	}
-	locked, lockedErr := lock.Stat()
-	if present, err := os.Stat(directory); err != nil || lockedErr != nil || !os.SameFile(locked, present) {
+	if !isLockInPlace(lock) {
 		return nil, lock.Close()
 	}
 	return lock, nil
 }
+
+// isLockInPlace reports whether the locked directory still has its path.
+func isLockInPlace(lock *flock.Flock) bool {
+	locked, lockedErr := lock.Stat()
+	present, err := os.Stat(lock.Path())
+	return err == nil && lockedErr == nil && os.SameFile(locked, present)
+}
+
+func (r *inputRoot) isRemoved() bool { return !isLockInPlace(r.lock) }
 
 // reserveRoot returns a root whose path depends only on d, unless that action is in progress. The path is part of the pool's cache key,
 // which thereby covers all of the action: its timeout, salt and platform, and the inputs that its command does not read.
@@ -70,7 +78,11 @@ func (r rootDirectory) removeAbandonedRoots() {
 }
 
 func (r *inputRoot) removeRoot() {
-	_ = errors.Join(removal.RemoveTree(r.lock.Path()), r.lock.Close()) // What stays takes only space.
+	// After a removal, the path may belong to another execution.
+	if !r.isRemoved() {
+		_ = removal.RemoveTree(r.lock.Path()) // What stays takes only space.
+	}
+	_ = r.lock.Close()
 }
 
 // writeInputs replaces the content of r with the inputs of a, and the parents of its outputs.
@@ -79,8 +91,11 @@ func (r *inputRoot) writeInputs(blobs blobDirectory, a *action) error {
 	if err := removal.RemoveTree(r.path); err != nil {
 		return err
 	}
-	if err := r.writeDirectory(blobs, r.path, a.root); err != nil {
+	var missing missingError
+	if err := r.writeDirectory(blobs, r.path, a.root, &missing); err != nil {
 		return err
+	} else if len(missing) > 0 {
+		return missing
 	}
 	root, err := os.OpenRoot(r.path)
 	if err != nil {
@@ -91,12 +106,18 @@ func (r *inputRoot) writeInputs(blobs blobDirectory, a *action) error {
 		if err := root.MkdirAll(path.Dir(a.locateOutput(output)), 0o755); err != nil {
 			return newInvalidArgument("cannot create the parent of the output %q within the input root: %v", output, err)
 		}
+		for parent := path.Dir(a.locateOutput(output)); parent != "."; parent = path.Dir(parent) {
+			if err := root.Chmod(parent, 0o755); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
 
-func (r *inputRoot) writeDirectory(blobs blobDirectory, directoryPath string, directory *inputDirectory) error {
-	if err := os.Mkdir(directoryPath, 0o755); err != nil {
+// writeDirectory ignores the user's umask. It adds each damaged blob to missing, so that one upload repairs all.
+func (r *inputRoot) writeDirectory(blobs blobDirectory, directoryPath string, directory *inputDirectory, missing *missingError) error {
+	if err := cmp.Or(os.Mkdir(directoryPath, 0o755), os.Chmod(directoryPath, 0o755)); err != nil {
 		return err
 	}
 	for _, node := range directory.Files {
@@ -109,7 +130,7 @@ func (r *inputRoot) writeDirectory(blobs blobDirectory, directoryPath string, di
 		if err != nil {
 			return err
 		}
-		if err := cmp.Or(blobs.copyBlob(file, digest{node.Digest.Hash, node.Digest.SizeBytes}), file.Close(), os.Chtimes(filePath, inputTime, inputTime)); err != nil {
+		if err := cmp.Or(missing.recordError(blobs.copyBlob(file, digest{node.Digest.Hash, node.Digest.SizeBytes})), file.Chmod(mode), file.Close(), os.Chtimes(filePath, inputTime, inputTime)); err != nil {
 			return err
 		}
 		r.files = append(r.files, filePath)
@@ -120,7 +141,7 @@ func (r *inputRoot) writeDirectory(blobs blobDirectory, directoryPath string, di
 		}
 	}
 	for index, child := range directory.children {
-		if err := r.writeDirectory(blobs, filepath.Join(directoryPath, directory.Directories[index].Name), child); err != nil {
+		if err := r.writeDirectory(blobs, filepath.Join(directoryPath, directory.Directories[index].Name), child, missing); err != nil {
 			return err
 		}
 	}

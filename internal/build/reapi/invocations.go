@@ -9,6 +9,7 @@ import (
 	"time"
 
 	repb "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 )
@@ -25,10 +26,11 @@ const (
 type invocation struct {
 	id string
 	// ctx is that of the operations, which outlive their calls.
-	ctx    context.Context
-	cancel context.CancelFunc
-	// getBuild starts the build at its first call. build is nil until that has succeeded.
-	getBuild   func() (Build, error)
+	ctx        context.Context
+	cancel     context.CancelFunc
+	startBuild func() (Build, error)
+	// starts lets one call of startBuild serve all concurrent calls of getBuild. build is nil until one has succeeded.
+	starts     singleflight.Group
 	build      Build
 	operations sync.WaitGroup
 	// activeSlots has an element for each input root.
@@ -37,6 +39,24 @@ type invocation struct {
 	// invocationTable.mutex guards the next two fields. idleTimer is nil unless callCount is 0.
 	callCount int
 	idleTimer *time.Timer
+}
+
+// getBuild starts the build unless it has started. It keeps no error, since the pool may return.
+func (v *invocation) getBuild() (Build, error) {
+	_, err, _ := v.starts.Do("", func() (any, error) {
+		if v.build == nil {
+			build, err := v.startBuild()
+			if err != nil {
+				return nil, err
+			}
+			v.build = build
+		}
+		return nil, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return v.build, nil
 }
 
 // operation is one execution of an action.
@@ -78,15 +98,8 @@ func (t *invocationTable) enterInvocation(id string) (_ *invocation, leave func(
 	defer t.mutex.Unlock()
 	v := t.invocations[id]
 	if v == nil {
-		v = &invocation{id: id, activeSlots: make(chan struct{}, maxActiveCount)}
+		v = &invocation{id: id, startBuild: t.config.StartBuild, activeSlots: make(chan struct{}, maxActiveCount)}
 		v.ctx, v.cancel = context.WithCancel(context.Background())
-		v.getBuild = sync.OnceValues(func() (Build, error) {
-			build, err := t.config.StartBuild()
-			if err == nil {
-				v.build = build
-			}
-			return build, err
-		})
 		t.invocations[id] = v
 		t.builds.Add(1)
 	}

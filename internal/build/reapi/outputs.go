@@ -2,6 +2,7 @@ package reapi
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path"
@@ -12,6 +13,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
+
+var errSpecialFile = errors.New("is a device, socket or FIFO")
 
 // outputCollector stores the outputs of an action as blobs. It reads nothing outside root.
 type outputCollector struct {
@@ -31,7 +34,11 @@ func (r *inputRoot) collectOutputs(blobs blobDirectory, a *action, result *repb.
 	collector := outputCollector{blobs, root, a, result}
 	for _, output := range a.outputs {
 		if err := collector.collectOutput(output, path.Join(path.Base(r.path), a.locateOutput(output))); err != nil {
-			return status.Errorf(codes.FailedPrecondition, "the output %q: %v", output, err)
+			code := codes.FailedPrecondition
+			if errors.Is(err, errSpecialFile) {
+				code = codes.InvalidArgument
+			}
+			return status.Errorf(code, "the output %q: %v", output, err)
 		}
 	}
 	return nil
@@ -71,7 +78,7 @@ func (c outputCollector) storeFile(name string) (*repb.FileNode, error) {
 	if err != nil {
 		return nil, err
 	} else if !info.Mode().IsRegular() {
-		return nil, errors.New(path.Base(name) + " is a device, socket or FIFO")
+		return nil, fmt.Errorf("%s %w", path.Base(name), errSpecialFile)
 	}
 	file, err := c.root.Open(name)
 	if err != nil {

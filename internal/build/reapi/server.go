@@ -18,7 +18,9 @@ import (
 	"github.com/bazelbuild/remote-apis/build/bazel/semver"
 	"google.golang.org/genproto/googleapis/bytestream"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
 
 	"allstop/internal/base/loopback"
 	"allstop/internal/base/wakeup"
@@ -49,7 +51,12 @@ type Command struct {
 	IsLookupOnly bool
 	// ResetFiles restores the input root, for another run.
 	ResetFiles func() error
+	// HasLostFiles reports whether another process has removed the input root.
+	HasLostFiles func() bool
 }
+
+// ErrFilesLost is the error of a Command with HasLostFiles. Clients repeat the call after its code.
+var ErrFilesLost = status.Error(codes.Unavailable, "another process has removed the directory of the action")
 
 // Result is the end of a command, whose outputs are in its directory.
 type Result struct {

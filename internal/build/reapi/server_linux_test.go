@@ -132,9 +132,9 @@ func TestInvalidActionsAreRefused(t *testing.T) {
 func TestOutputsAreNotReadThroughLinks(t *testing.T) {
 	f, outside := startServer(t, 0), t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(outside, "file"), []byte("private"), 0o600))
-	for _, script := range []string{"rmdir parent && ln -s " + outside + " parent", "mkfifo parent/file"} {
+	for script, expectedCode := range map[string]codes.Code{"rmdir parent && ln -s " + outside + " parent": codes.FailedPrecondition, "mkfifo parent/file": codes.InvalidArgument} {
 		_, err := f.ExecuteAction(f.UploadAction(&repb.Action{}, reapitest.NewScript(script, "parent/file"), nil))
-		require.Equal(t, codes.FailedPrecondition, status.Code(err), "%s: %v", script, err)
+		require.Equal(t, expectedCode, status.Code(err), "%s: %v", script, err)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/base/keyvalue"
+	"allstop/internal/base/pb"
 	"allstop/internal/build/poolsession"
 	"allstop/internal/build/reapi"
 	"allstop/internal/client/userfiles"
@@ -38,6 +40,10 @@ func (b *Build) RunCommand(ctx context.Context, command *reapi.Command) (*reapi.
 	r.Task = b.NewTask(command.Name, r.listActionVariables)
 	r.IsRepetition, r.HasPrivateDirectory = command.IsLookupOnly, true
 	defer r.CloseTask(b.ctx)
+	// The user may have removed the directory of the staging area.
+	if err := b.Staging.RestoreDirectory(); err != nil {
+		return nil, err
+	}
 	result, err := r.runThread(ctx)
 	switch {
 	case errors.Is(err, poolsession.ErrBuildEnded):
@@ -58,9 +64,12 @@ func (b *Build) RunCommand(ctx context.Context, command *reapi.Command) (*reapi.
 func (r *actionRun) runThread(ctx context.Context) (*reapi.Result, error) {
 	for {
 		result, err := r.runOnce(ctx)
-		if err != nil {
+		switch {
+		case r.command.HasLostFiles():
+			return nil, reapi.ErrFilesLost
+		case err != nil:
 			return nil, err
-		} else if result == nil || result.ExitCode == 0 && !result.TimedOut {
+		case result == nil || result.ExitCode == 0 && !result.TimedOut:
 			r.FinishThread("")
 			return result, nil
 		}
@@ -98,13 +107,20 @@ func (r *actionRun) getTimeout() starlark.Value {
 // runOnce returns no result for a lookup that has found none.
 func (r *actionRun) runOnce(ctx context.Context) (result *reapi.Result, err error) {
 	attempts := r.newNodeRun()
+	isRestarted := false
 	localReason, err := attempts.RepeatAttempt(ctx, func() (err error) {
 		result, err = r.runAndInstall(ctx, attempts)
+		isRestarted = errors.Is(err, poolsession.ErrThreadRestarted)
 		return err
 	})
 	switch {
 	case localReason == "" || r.command.IsLookupOnly:
 		return result, err
+	case r.command.HasLostFiles():
+		return nil, reapi.ErrFilesLost
+	case len(r.labels) > 0 && isRestarted:
+		r.Files.RefreshCaches(r.build.startTime)
+		return r.runOnce(ctx)
 	case len(r.labels) > 0:
 		return nil, status.Errorf(codes.FailedPrecondition, "the action has platform properties, and cannot run on a node because %s", localReason)
 	}
@@ -114,12 +130,15 @@ func (r *actionRun) runOnce(ctx context.Context) (result *reapi.Result, err erro
 
 func (r *actionRun) newNodeRun() *poolsession.NodeRun {
 	c := r.command
+	options := &pb.ActionOptions{
+		HasNoFallback: len(r.labels) > 0, Outputs: c.Outputs, UserId: uint32(os.Geteuid()), GroupId: uint32(os.Getegid()), HostName: []byte(r.build.hostName),
+	}
 	run := &poolsession.NodeRun{
 		Task: r.Task, ReadFileClock: r.Staging.ReadFileClock, CPUCount: 1,
 		Fields: starlark.StringDict{"env": poolsession.NewStringDict(c.Env), "timeout_ms": r.getTimeout(), "cache": starlark.Bool(c.IsCacheable)},
 		FileConfig: userfiles.JobConfig{
 			Directory: c.Directory, Programs: c.Argv[:1], Arguments: c.Argv[1:], Env: keyvalue.FormatEntries(c.Env), Inputs: c.Inputs, Outputs: c.Outputs,
-			IsAction: true, IsLookupOnly: c.IsLookupOnly,
+			IsAction: true, IsLookupOnly: c.IsLookupOnly, ActionOptions: options,
 		},
 	}
 	if c.SkipsCacheLookup {
@@ -164,7 +183,7 @@ func (r *actionRun) runLocally(ctx context.Context) (*reapi.Result, error) {
 	}
 	defer r.build.localSlots.Release(1)
 	c := r.command
-	process := command.Process{Argv: c.Argv, Env: append([]string{}, keyvalue.FormatEntries(c.Env)...), WorkPath: c.Directory, SplitsOutput: true}
+	process := command.Process{Argv: c.Argv, Env: append([]string{}, keyvalue.FormatEntries(c.Env)...), WorkPath: c.Directory, SplitsOutput: true, Convention: command.ConventionBazel}
 	var resetErr error
 	run, err := r.RunOnClient(ctx, process, c.Timeout, func() {
 		if r.HasInterruptedCommand {

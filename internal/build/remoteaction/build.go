@@ -5,10 +5,12 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
 	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
@@ -33,15 +35,21 @@ type Build struct {
 	// knownLabels is the set of the formatted labels that a node has had.
 	knownLabels                          sync.Map
 	remoteCount, cachedCount, localCount atomic.Int64
+	startTime                            time.Time
+	hostName                             string
 	// HandleEnd, unless nil, is the last step of EndBuild.
 	HandleEnd func()
 }
 
 // StartBuild submits a build whose commands have their files below the existing directory.
 func StartBuild(ctx context.Context, config poolsession.Config, directory string) (*Build, error) {
+	hostName, err := os.Hostname()
+	if err != nil {
+		return nil, err
+	}
 	roots, exclusions := []string{directory}, exclusion.NewTracker(directory, "build.ninja")
 	userfiles.ReadRules(exclusions, roots)
-	b := &Build{Session: poolsession.New(config, directory), ctx: ctx, exclusions: exclusions, localSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))}
+	b := &Build{Session: poolsession.New(config, directory), ctx: ctx, startTime: time.Now(), hostName: hostName, exclusions: exclusions, localSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))}
 	if err := b.StartBuild(ctx, poolsession.BuildDescription{
 		Roots: roots, Exclusions: exclusions, Variables: map[string]string{}, EntryFunction: interpreter.ActionFunction,
 		DescribeTargets: func(*poolsession.Upload) (*pb.TargetTable, error) { return &pb.TargetTable{}, nil },
@@ -57,7 +65,7 @@ func (b *Build) GetCounts() (remoteCount, cachedCount, localCount int) {
 	return int(b.remoteCount.Load()), int(b.cachedCount.Load()), int(b.localCount.Load())
 }
 
-// EndBuild implements reapi.Build. The build fails if an action has.
+// EndBuild implements reapi.Build. The build fails if an action has, unless ForgiveFailures was called.
 func (b *Build) EndBuild() {
 	var outcome *poolsession.BuildOutcome
 	if remoteCount, cachedCount, localCount := b.GetCounts(); b.ctx.Err() == nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/fnv"
+	"maps"
 	"path"
 	"runtime"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
+	"allstop/internal/exec/command"
 	"allstop/internal/exec/userfilecache"
 )
 
@@ -54,6 +56,8 @@ type JobConfig struct {
 	HasClientDescriptors bool
 	// TestOptions is set with IsTest.
 	TestOptions *pb.TestOptions
+	// ActionOptions, which needs IsAction, is nil for a compilation of Make.
+	ActionOptions *pb.ActionOptions
 	// TemporaryDirectories have no links. The command may create paths in them, although it may not read those that exist.
 	TemporaryDirectories []string
 	// HiddenPaths appear absent, and the command may create them. They have no links among their ancestors. The caller must install no change.
@@ -117,6 +121,9 @@ func (j *Job) EncodeHints() ([]byte, error) {
 		UsesFileTimes: config.UsesFileTimes, IsRelocatable: config.IsRelocatable, PreprocessorArgv: config.PreprocessorArgv,
 		IsTest: config.IsTest, IsAction: config.IsAction, TestOptions: config.TestOptions, IsLookupOnly: config.IsLookupOnly, HasClientSlot: config.HasClientSlot,
 		HasClientDescriptors: config.HasClientDescriptors,
+	}
+	if hints.ActionOptions = config.ActionOptions; config.ActionOptions != nil {
+		hints.Umask = command.BazelUmask
 	}
 	isHinted := map[*pathNode]bool{}
 	addFact := func(node *pathNode, fact *pb.FileFact) {
@@ -222,6 +229,9 @@ type Verification struct {
 	StdoutSize                                                            int
 	// HasDiscardedFailure is as in pb.FileReport.
 	HasDiscardedFailure bool
+	// DirectoryTimeRanks is nil unless the command is a test. It has the TimeRank of each directory of the project that the
+	// test has created, or whose entries it has changed. The other parents of Changes in the project have UnchangedTimeRank.
+	DirectoryTimeRanks map[string]int64
 
 	server *Server
 	// factIDs is sorted.
@@ -269,8 +279,29 @@ func (j *Job) VerifyReport(encoded []byte) (*Verification, error) {
 	v.HasLeftProcesses, v.NeedsPrefixMap, v.StdoutSize = report.HasLeftProcesses, report.NeedsPrefixMap, int(report.StdoutSize)
 	v.server, v.factIDs, v.HasYielded = j.server, report.FactIds, report.HasYielded
 	v.HasDiscardedFailure = report.HasDiscardedFailure
+	if j.config.IsTest {
+		v.DirectoryTimeRanks = j.rankDirectories(report)
+	}
 	slices.Sort(v.factIDs)
 	return v, nil
+}
+
+// UnchangedTimeRank stands for a directory whose time a test has left alone.
+const UnchangedTimeRank = -1
+
+// rankDirectories returns Verification.DirectoryTimeRanks.
+func (j *Job) rankDirectories(report *pb.FileReport) map[string]int64 {
+	ranks := map[string]int64{}
+	for _, change := range report.Changes {
+		ranks[path.Dir(change.Path)] = UnchangedTimeRank
+	}
+	for _, directory := range report.TouchedDirectories {
+		ranks[directory.Path] = int64(directory.TimeRank)
+	}
+	maps.DeleteFunc(ranks, func(name string, _ int64) bool {
+		return name != path.Clean(name) || !slices.ContainsFunc(j.server.roots, func(root string) bool { return filetree.IsWithin(name, root) })
+	})
+	return ranks
 }
 
 func (j *Job) rejectFact(record factRecord, v *Verification) {

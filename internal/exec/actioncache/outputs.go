@@ -52,14 +52,14 @@ func newSectionReader(change *pb.FileFact, file *os.File) *io.SectionReader {
 
 // StoreOutputs returns the changes of the command that has ended in session with output. It passes each file but the depfile to storeFile.
 func (a *SharedAction) StoreOutputs(session *fileview.Session, output []byte, storeFile func(*os.File) (*pb.ArtifactRef, error)) (*Outputs, error) {
-	if bytes.Contains(output, []byte(fileview.SearchMarker)) {
+	if a.files.HasSearchMarker() && bytes.Contains(output, []byte(fileview.SearchMarker)) {
 		return nil, fmt.Errorf("the command's output: %w", errSearchPathInOutput)
 	}
-	if !a.files.Hints.IsTest && slices.ContainsFunc(a.request.Argv, searchPathExpansionPattern.MatchString) {
+	if a.files.HasSearchMarker() && slices.ContainsFunc(a.request.Argv, searchPathExpansionPattern.MatchString) {
 		return nil, fmt.Errorf("the command: %w", errSearchPathInOutput)
 	}
 	// Any command may have run a compiler.
-	if path := session.FindEqualHeader(); path != "" {
+	if path := session.FindEqualHeader(); path != "" && !a.files.Hints.ActionOptions.GetHasNoFallback() {
 		return nil, fmt.Errorf("it read %q and a file with equal content, which #pragma once tells apart by their times or inodes", path)
 	}
 	outputs := &Outputs{secrets: map[string]userfilecache.Secret{}}
@@ -84,7 +84,7 @@ func (a *SharedAction) StoreOutputs(session *fileview.Session, output []byte, st
 }
 
 func (a *SharedAction) inspectOutput(outputs *Outputs, content *io.SectionReader) (err error) {
-	if !a.files.Hints.IsTest {
+	if a.files.HasSearchMarker() {
 		if hasMarker, err := fileview.ContainsText(io.NewSectionReader(content, 0, content.Size()), []string{fileview.SearchMarker, command.SandboxPath + "/tmp/"}); hasMarker || err != nil {
 			return cmp.Or(err, errSearchPathInOutput)
 		}

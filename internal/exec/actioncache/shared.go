@@ -64,6 +64,10 @@ func (a *SharedAction) computeKey(relocation fileview.Relocation) Key {
 	if hints.IsAction {
 		fmt.Fprint(hash, " action")
 	}
+	// The host name is left out, as in Bazel's own key. Machines could otherwise share no result.
+	if action := hints.ActionOptions; action != nil {
+		fmt.Fprint(hash, " api ", action.HasNoFallback, action.UserId, action.GroupId)
+	}
 	return Key(hash.Sum(nil))
 }
 

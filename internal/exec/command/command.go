@@ -51,6 +51,8 @@ type Process struct {
 	// and TMPDIR has no default.
 	Test    *intercept.TestSandbox
 	TestEnv []string
+	// Identity, unless nil, replaces the ids of the account. It needs an Observer, and must be set with Test.
+	Identity *intercept.Identity
 	// IsConsole gives an in-place command the stdin, stdout, stderr and process group of the
 	// calling process. The command ends when its first process exits.
 	IsConsole bool

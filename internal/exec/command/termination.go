@@ -14,11 +14,17 @@ import (
 const (
 	ConventionCTest = pb.ProcessConvention_PROCESS_CONVENTION_CTEST
 	ConventionMeson = pb.ProcessConvention_PROCESS_CONVENTION_MESON
+	ConventionBazel = pb.ProcessConvention_PROCESS_CONVENTION_BAZEL
 )
+
+// BazelUmask is the umask of a command with ConventionBazel.
+const BazelUmask = supervisor.BazelUmask
 
 const (
 	// mesonGracePeriod is the time between the SIGTERM and the SIGKILL of meson test.
 	mesonGracePeriod = 500 * time.Millisecond
+	// bazelGracePeriod is the default of Bazel's --local_termination_grace_seconds.
+	bazelGracePeriod = 15 * time.Second
 	// mesonKillTimeout is how long meson test waits for the first process after SIGKILL.
 	mesonKillTimeout = 2 * time.Second
 	// defaultGracePeriod is how long any other command can keep its output open after a signal.
@@ -63,6 +69,8 @@ func selectTermination(process Process, cause EndCause) termination {
 	switch {
 	case process.Convention == ConventionMeson:
 		return termination{supervisor.SignalRequest{Signal: syscall.SIGTERM, AwaitsDescendants: true}, mesonGracePeriod, killFirstGroup}
+	case process.Convention == ConventionBazel && cause.IsTimeout:
+		return termination{supervisor.SignalRequest{Signal: syscall.SIGTERM}, bazelGracePeriod, killAll}
 	case cause.IsTimeout:
 		return termination{scope: killAll}
 	case cause.Signal != 0:

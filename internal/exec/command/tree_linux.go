@@ -31,6 +31,7 @@ type supervisedTree struct {
 	overlay     *Overlay
 	volume      volume
 	test        *intercept.TestSandbox
+	identity    *intercept.Identity
 	supervisor  *supervisorHandle
 	tracer      *tracing.Tracer
 	breakpoints treeBreakpoints
@@ -66,7 +67,7 @@ type supervisedTree struct {
 }
 
 func (p *linuxPlatform) prepareTree(directory supervisor.Directory, process Process) (processTree, error) {
-	tree := &supervisedTree{platform: p, directory: directory, program: process.Argv[0], overlay: process.Overlay, volume: process.volume, test: process.Test, exit: make(chan Exit, 1)}
+	tree := &supervisedTree{platform: p, directory: directory, program: process.Argv[0], overlay: process.Overlay, volume: process.volume, test: process.Test, identity: process.Identity, exit: make(chan Exit, 1)}
 	tree.configureDebugging(process)
 	prepare := tree.prepareSandboxed
 	if p.isInPlace {
@@ -145,12 +146,14 @@ func (t *supervisedTree) prepareSandboxed(process Process) error {
 		Priority: process.priority, ProcessIDSeed: process.ProcessIDSeed, StackLimit: process.StackLimit, HostName: process.HostName,
 		OpenFileLimit: process.OpenFileLimit, OpenFileHardLimit: process.OpenFileHardLimit, Convention: process.Convention,
 		Overlay: process.Overlay, IsObserved: process.Observer != nil, ThreadLimits: t.platform.computeThreadLimits(process.slotCount),
-		CorePattern: kernel.ReadCorePattern(), Test: process.Test, IsWatched: process.HandleRefusal != nil,
+		CorePattern: kernel.ReadCorePattern(), Test: process.Test, Identity: process.Identity, IsWatched: process.HandleRefusal != nil,
 	}
 	if process.Test != nil {
 		if request.Env = view.BuildEnvironment(process.TestEnv); !keyvalue.HasKey(process.TestEnv, "TMPDIR") {
 			request.Env = keyvalue.RemoveKeys(request.Env, "TMPDIR")
 		}
+	} else if process.Convention == ConventionBazel {
+		request.Env = append([]string{}, process.Env...)
 	}
 	if !filepath.IsAbs(request.WorkPath) {
 		request.WorkPath = filepath.Join(view.WorkPath, request.WorkPath)

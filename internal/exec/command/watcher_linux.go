@@ -41,7 +41,7 @@ const watchOptions = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.P
 func (t *supervisedTree) startWatcher(reply supervisor.Reply, workPath string, observer intercept.Handler) error {
 	w := &watcher{tracer: t.tracer, launcherTID: t.supervisor.findThread(reply.LauncherTID), isObserved: observer != nil, hasListener: reply.HasListener}
 	w.checkReports = t.newReportCheck()
-	config := intercept.Config{WorkingDirectory: workPath, Handler: observer, ReleaseThread: w.releaseThread, Test: t.test, LauncherTID: w.launcherTID}
+	config := intercept.Config{WorkingDirectory: workPath, Handler: observer, ReleaseThread: w.releaseThread, Test: t.test, Identity: t.identity, LauncherTID: w.launcherTID}
 	if w.isTest = t.test != nil; w.isTest {
 		config.Statuses, _ = observer.(intercept.StatusTranslator)
 		config.InterruptThread = w.interruptThread

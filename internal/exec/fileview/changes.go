@@ -36,7 +36,11 @@ type changeScanner struct {
 	isTree bool
 	// outputDirectories is as in pb.FileHints.
 	outputDirectories []string
-	changes           []*pb.FileFact
+	// The new entries of temporaryDirectories are no changes.
+	temporaryDirectories []string
+	changes              []*pb.FileFact
+	// touchedDirectories has the path and time of each directory that is new, or whose entries have changed.
+	touchedDirectories []*pb.FileFact
 	// If skipsUnreadable is set, a permission error does not end the scan, and permissionErr is the first one.
 	skipsUnreadable bool
 	permissionErr   error
@@ -57,7 +61,13 @@ func (s *Session) ScanChanges(handleFile FileHandler) ([]*pb.FileFact, error) {
 	scanner := &changeScanner{upper: upper, handleFile: handleFile, isTree: s.tree != nil}
 	if s.tree == nil {
 		scanner.outputDirectories = s.userFiles.Hints.OutputDirectories
+		if s.getActionOptions() != nil {
+			scanner.temporaryDirectories = temporaryDirectories
+		}
 		err := scanner.scanDirectory(".", "", s.top, false)
+		if s.getTestOptions() != nil {
+			s.touchedDirectories = scanner.touchedDirectories
+		}
 		return scanner.changes, cmp.Or(err, s.annotateChanges(scanner.changes), s.addInodes(scanner.changes))
 	}
 	for index, root := range s.tree.Roots {
@@ -104,6 +114,8 @@ func (c *changeScanner) scanDirectory(layerPath, path string, previous *entry, i
 		var fact *pb.FileFact
 		if found != nil {
 			fact = found.fact
+		} else if slices.Contains(c.temporaryDirectories, path) {
+			continue
 		}
 		err := c.addChange(childLayerPath, childPath, child, fact)
 		if err != nil {
@@ -134,6 +146,9 @@ func (c *changeScanner) addChange(layerPath, path string, child fs.DirEntry, pre
 		permissions := info.Mode().Perm()
 		if change.Kind = pb.FileKind_FILE_KIND_DIRECTORY; c.isTree {
 			permissions = getPermissions(change)
+		}
+		if modifiedNs := info.ModTime().UnixNano(); previous.GetKind() != change.Kind || previous.ModifiedNs != modifiedNs {
+			c.touchedDirectories = append(c.touchedDirectories, &pb.FileFact{Path: path, ModifiedNs: modifiedNs})
 		}
 		if previous.GetKind() == change.Kind && getPermissions(previous) == permissions && !c.hasNewTime(path, info, previous) {
 			return nil

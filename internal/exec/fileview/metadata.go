@@ -29,10 +29,10 @@ func (s *Session) checkMetadataUse(e *entry, effect intercept.Effect) error {
 	if s.tracer == nil {
 		return nil
 	}
-	if effect&intercept.SetsMetadata != 0 && e.fact.GetKind() == pb.FileKind_FILE_KIND_DIRECTORY {
+	if effect&intercept.SetsMetadata != 0 && e.fact.GetKind() == pb.FileKind_FILE_KIND_DIRECTORY && !s.isActionPath(e) {
 		return fmt.Errorf("it sets the time or an extended attribute of the directory %q", e.path)
 	}
-	if effect&intercept.SetsOwner != 0 && e.fact != nil && !e.isRelinked {
+	if effect&intercept.SetsOwner != 0 && e.fact != nil && !e.isRelinked && !s.isActionPath(e) {
 		return fmt.Errorf("it sets the owner or group of %q", e.path)
 	}
 	if err := s.userFiles.checkAttributes(e.fact); err != nil {

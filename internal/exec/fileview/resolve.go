@@ -126,7 +126,7 @@ func (s *Session) usePath(tid int, name string, effect intercept.Effect) (*entry
 			s.recordSideEffect("it read the special file " + strconv.Quote(e.path))
 		}
 	}
-	if e.isDirectory && (e.node != nil || s.isTreeWalk(effect)) && e.layerNode != nil && effect&intercept.Reads != 0 {
+	if e.isDirectory && (e.node != nil || s.isTreeWalk(e, effect)) && e.layerNode != nil && effect&intercept.Reads != 0 {
 		if err := s.materializeChildren(e); err != nil {
 			return nil, err
 		}
@@ -346,7 +346,7 @@ func (s *Session) addChild(parent *entry, name, remainingPath string) (e *entry,
 		}
 	case s.userFiles != nil && s.userFiles.Hints.HasClientDescriptors && inheritedPathPattern.MatchString(e.path):
 		return nil, &InputError{Path: e.path, cause: errors.New("a node lacks the descriptors and the terminal of the command")}
-	case s.tracer != nil && parent.path == "/dev/shm":
+	case s.tracer != nil && parent.path == "/dev/shm" && !s.getActionOptions().GetHasNoFallback():
 		return nil, &InputError{Path: e.path, cause: errors.New("a node has its own /dev/shm, in which the user's files would seem absent")}
 	default:
 		if e.zone, e.isDirectory = zonePrivate, true; s.userFiles == nil && s.store.Sandbox.IsHiddenByOperator(e.path) {

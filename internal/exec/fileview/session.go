@@ -89,6 +89,8 @@ type Session struct {
 	renamedEntry *entry
 	// separatedEntries have copies in layer, which end with the session.
 	separatedEntries []*entry
+	// touchedDirectories is as in pb.FileReport. ScanChanges sets it.
+	touchedDirectories []*pb.FileFact
 }
 
 func (s *Store) newSession(ctx context.Context) *Session {
@@ -146,10 +148,12 @@ func (u *UserFiles) StartSession(ctx context.Context, process *command.Process, 
 	if session.tracer = newTracer(u.Hints.Roots, process.ListSearchPath()); err != nil {
 		session.Close()
 		return session, err
-	} else if !u.Hints.IsTest {
+	} else if u.HasSearchMarker() {
 		process.Env = keyvalue.SetEntries(process.Env, "PATH="+SearchMarker+":"+strings.Join(session.tracer.searchPath, ":"))
+	} else {
+		session.tracer.usesSearchPath = true
 	}
-	if !keyvalue.HasKey(process.Env, "TMPDIR") {
+	if !keyvalue.HasKey(process.Env, "TMPDIR") && u.Hints.ActionOptions == nil {
 		// In this view, /tmp is the directory of the user's machine.
 		process.Env = append(process.Env, "TMPDIR="+command.SandboxPath+"/tmp")
 	}
@@ -301,6 +305,9 @@ func (s *Session) HandleMachineState(cause error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.tracer == nil {
+		return nil
+	} else if s.getActionOptions().GetHasNoFallback() {
+		s.recordSideEffect(cause.Error())
 		return nil
 	}
 	s.failCommand(cause)

@@ -44,7 +44,8 @@ func (s *Session) prepareTest(process *command.Process) error {
 	s.toolEnvironment = answer.GetToolEnvironment()
 	process.Env = keyvalue.SetEntries(s.toolEnvironment, process.Env...)
 	process.TestEnv = keyvalue.SetEntries(answer.GetPrivateEnvironment(), process.Env...)
-	process.Test = &intercept.TestSandbox{UserID: options.GetUserId(), GroupID: options.GetGroupId(), HasPrivateNetwork: options.GetHasPrivateNetwork()}
+	process.Identity = &intercept.Identity{UserID: options.GetUserId(), GroupID: options.GetGroupId()}
+	process.Test = &intercept.TestSandbox{Identity: *process.Identity, HasPrivateNetwork: options.GetHasPrivateNetwork()}
 	return err
 }
 
@@ -59,19 +60,19 @@ func (s *Session) checkNetworkUse() (err error) {
 	return err
 }
 
-// checkRename returns an error if a test's call with effect on e, which may be nil, is a rename or a link that fails with EXDEV
+// checkRename returns an error if a test's or an action's call with effect on e, which may be nil, is a rename or a link that fails with EXDEV
 // only on a node, or only on the client.
 func (s *Session) checkRename(e *entry, effect intercept.Effect) error {
 	// The destination of a rename directly follows its source.
 	source := s.renamedEntry
-	if s.renamedEntry = nil; s.getTestOptions() == nil || e == nil || effect&(intercept.Relinks|intercept.AddsHardLink) == 0 {
+	if s.renamedEntry = nil; !s.movesForDifferences() || e == nil || effect&(intercept.Relinks|intercept.AddsHardLink) == 0 {
 		return nil
 	}
 	separatesPaths := func(directory string) bool {
 		return filetree.IsWithin(source.path, directory) != filetree.IsWithin(e.path, directory)
 	}
 	switch {
-	case source != nil && (source.zone != e.zone || slices.ContainsFunc(s.getTestOptions().SeparateFileSystems, separatesPaths)):
+	case source != nil && (source.zone != e.zone || slices.ContainsFunc(s.getTestOptions().GetSeparateFileSystems(), separatesPaths)):
 		return fmt.Errorf("it renames or links %s to %s, which are on two file systems", source.path, e.path)
 	case effect&intercept.Reads == 0:
 	case e.fact.GetKind() == pb.FileKind_FILE_KIND_DIRECTORY:
@@ -114,14 +115,14 @@ func (s *Session) checkDirectoryMode(e *entry) error {
 	return fmt.Errorf("it examines the directory %s, whose mode %#o a node cannot show", e.path, e.fact.Permissions)
 }
 
-// checkFirstWrite returns an error if thread tid of a test is about to write the input e, which may be nil, while the test has it open or
+// checkFirstWrite returns an error if thread tid of a test or an action is about to write the input e, which may be nil, while the test has it open or
 // mapped. The write copies the file to the upper layer, and such a mapping would keep the old content.
 func (s *Session) checkFirstWrite(tid int, e *entry, effect intercept.Effect) error {
-	if s.getTestOptions() == nil || e == nil || !isRegular(e.fact) || effect&intercept.Writes == 0 || e.isCopiedUp {
+	if !s.movesForDifferences() || e == nil || !isRegular(e.fact) || effect&intercept.Writes == 0 || e.isCopiedUp {
 		return nil
 	}
 	// A new file at the path of a removed input is not a copy.
-	if e.isCopiedUp = true; e.isNameReleased {
+	if e.isCopiedUp = true; e.isNameReleased || s.statuses == nil && e.isRelinked {
 		if _, err := os.Lstat(getSandboxPath(tid, e.path)); errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
@@ -167,29 +168,37 @@ const (
 	overheadDivisor = 10
 )
 
-// CheckTimeout returns an error if interception may be why a test, which has ended, has exceeded timeout. Only its client can then judge it.
+// CheckTimeout returns an error if interception may be why a test or an action, which has ended, has exceeded timeout. Only its client can then judge it.
 func (s *Session) CheckTimeout(timeout time.Duration) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// Only a test under --label lacks a private network. A pass on the client would say nothing about its nodes.
-	if !s.getTestOptions().GetHasPrivateNetwork() {
+	if !s.getTestOptions().GetHasPrivateNetwork() && (s.getActionOptions() == nil || s.getActionOptions().HasNoFallback || s.usedNetwork) {
 		return nil
 	}
-	if callCount := max(s.callCount, s.statuses.translationCount); time.Duration(callCount)*maxCallOverhead >= timeout/overheadDivisor {
+	callCount := s.callCount
+	if s.statuses != nil {
+		callCount = max(callCount, s.statuses.translationCount)
+	}
+	if time.Duration(callCount)*maxCallOverhead >= timeout/overheadDivisor {
 		return fmt.Errorf("it timed out after %d file system calls, and a node intercepts each", callCount)
 	}
 	return nil
 }
 
-// isTreeWalk reports whether a test opens a directory with effect as tar does, which fails if the directory changes while it reads the entries.
-func (s *Session) isTreeWalk(effect intercept.Effect) bool {
-	return s.getTestOptions() != nil && effect&(intercept.FollowsLink|intercept.Writes|intercept.Relinks) == 0
+// isTreeWalk reports whether a test or an action opens the directory e with effect as tar does, which fails if the directory changes while it reads the entries.
+// The node has all files of an input root anyway, so any open of its directories counts.
+func (s *Session) isTreeWalk(e *entry, effect intercept.Effect) bool {
+	if s.isActionPath(e) {
+		return effect&(intercept.Writes|intercept.Relinks) == 0
+	}
+	return (s.getTestOptions() != nil || s.getActionOptions() != nil) && effect&(intercept.FollowsLink|intercept.Writes|intercept.Relinks) == 0
 }
 
-// separateFile replaces the hard link of a test's file e to the file cache with a copy, because gzip and others refuse a file with two links.
-// The layer keeps the copy for later tests while such copies take at most a quarter of the capacity.
+// separateFile replaces the hard link of a test's file or an action's input e to the file cache with a copy, because gzip and others refuse a file with two links.
+// The layer keeps the copy for later tests while such copies take at most a quarter of the capacity. No other action has the same path.
 func (s *Session) separateFile(e *entry) error {
-	if s.getTestOptions() == nil || !isRegular(e.fact) || e.layerNode.keptCopySize > 0 {
+	if s.getTestOptions() == nil && !s.isActionPath(e) || !isRegular(e.fact) || e.layerNode.keptCopySize > 0 {
 		return nil
 	}
 	defer s.userFiles.waits.beginWait()()
@@ -197,7 +206,7 @@ func (s *Session) separateFile(e *entry) error {
 		s.separatedEntries = append(s.separatedEntries, e)
 		return err
 	}
-	if size := e.fact.Size + blockSize; s.store.layers.keptCopySize.Load()+size <= s.store.capacity/4 {
+	if size := e.fact.Size + blockSize; !s.isActionPath(e) && s.store.layers.keptCopySize.Load()+size <= s.store.capacity/4 {
 		e.layerNode.keptCopySize = size
 		s.store.layers.addKeptCopySize(s.layer, size)
 	} else {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"allstop/internal/base/filestamp"
+	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/intercept"
 )
@@ -58,14 +59,15 @@ func (s *Session) ListUpdates(changes []*pb.TreeEntry) (updates []*pb.FileUpdate
 
 // annotateChanges sets the fields of changes that a client needs to merge them with the changes of other commands,
 // and replaces ModifiedNs with TimeRank. It fails if the command has set a modification time explicitly, because
-// that time may derive from an input's and cannot be cached. The file of a test keeps such a time instead. s.mutex must be held.
+// that time may derive from an input's and cannot be cached. The file of a test keeps such a time instead, and that of an action has none. s.mutex must be held.
 func (s *Session) annotateChanges(changes []*pb.FileFact) (err error) {
 	var times []int64
 	keepsTime := map[*pb.FileFact]bool{}
 	for _, change := range changes {
 		e := s.findEntry(change.Path)
 		change.IsUpdate = e != nil && (e.contentUse == contentAppended || e.contentUse == contentRead)
-		if filestamp.HasOwnAttributes(s.getUpperLayer() + change.Path) {
+		isActionOutput := s.getActionOptions() != nil && slices.ContainsFunc(s.GetRoots(), func(root string) bool { return filetree.IsWithin(change.Path, root) })
+		if !isActionOutput && filestamp.HasOwnAttributes(s.getUpperLayer()+change.Path) {
 			err = fmt.Errorf("it has given %q an extended attribute", change.Path)
 		}
 		modified, isFile := time.Unix(0, change.ModifiedNs), change.Kind == pb.FileKind_FILE_KIND_REGULAR
@@ -78,16 +80,19 @@ func (s *Session) annotateChanges(changes []*pb.FileFact) (err error) {
 			change.ModifiedNs = 0
 		}
 		switch {
-		case !modified.Before(s.startTime.Add(-filestamp.FineResolution)) && !modified.After(time.Now()):
+		case isActionOutput, !modified.Before(s.startTime.Add(-filestamp.FineResolution)) && !modified.After(time.Now()):
 		case s.getTestOptions() != nil && change.ModifiedNs != 0:
 			keepsTime[change] = true
 		default:
 			err = fmt.Errorf("it has given %q a modification time other than the present", change.Path)
 		}
 	}
+	for _, directory := range s.touchedDirectories {
+		times = append(times, directory.ModifiedNs)
+	}
 	slices.Sort(times)
 	times = slices.Compact(times)
-	for _, change := range changes {
+	for _, change := range slices.Concat(changes, s.touchedDirectories) {
 		if rank, _ := slices.BinarySearch(times, change.ModifiedNs); !keepsTime[change] {
 			change.ModifiedNs, change.TimeRank = 0, uint32(rank)
 		}

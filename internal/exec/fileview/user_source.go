@@ -171,7 +171,7 @@ func writeCopy(input *os.File, target string) error {
 func (s *Session) ListUses() *pb.FileReport {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	report := &pb.FileReport{FactIds: make([]uint32, 0, len(s.entries)), UsedNetwork: s.usedNetwork}
+	report := &pb.FileReport{FactIds: make([]uint32, 0, len(s.entries)), UsedNetwork: s.usedNetwork, TouchedDirectories: s.touchedDirectories}
 	s.addUses(report)
 	return report
 }

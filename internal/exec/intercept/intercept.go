@@ -30,6 +30,8 @@ type Config struct {
 	ReportsOnlyWrites bool
 	// Test must be set if the filter is that of InstallTestFilter.
 	Test *TestSandbox
+	// Identity is nil if the command has the ids of its account.
+	Identity *Identity
 	// Statuses, unless nil, needs Test and InterruptThread.
 	Statuses StatusTranslator
 	// InterruptThread must request a ptrace stop of thread tid, at which the tracer calls UndoInterruption. It returns false if the agent does not trace tid.
@@ -38,10 +40,12 @@ type Config struct {
 	LauncherTID int
 }
 
+// Identity holds the ids that a command has, and that the kernel shows it as the owner of every file.
+type Identity struct{ UserID, GroupID uint32 }
+
 // TestSandbox is what a test has on a node besides its files and variables.
 type TestSandbox struct {
-	// UserID and GroupID are the ids that the test has, and that the kernel shows it as the owner of every file.
-	UserID, GroupID uint32
+	Identity
 	// HasPrivateNetwork gives the test a network namespace with only a loopback. Otherwise it has the network of the node.
 	HasPrivateNetwork bool
 }

@@ -111,7 +111,7 @@ func (s *Server) reportCall(c call) error {
 	case kindTrace:
 		return s.reportTraceCall(&c)
 	case kindOwner:
-		if s.config.Test != nil && !s.keepsOwnIDs(&c, description) || s.config.Test == nil && (c.number != unix.SYS_FCHOWN || c.changesOwner()) {
+		if s.config.Identity != nil && !s.keepsOwnIDs(&c, description) || s.config.Identity == nil && (c.number != unix.SYS_FCHOWN || c.changesOwner()) {
 			if err := handler.HandleMachineState(errors.New("it sets the owner or group of a file")); err != nil {
 				return err
 			}

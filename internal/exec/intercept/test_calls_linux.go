@@ -144,10 +144,10 @@ func checkGroupIDs(argumentCount int) testCheck {
 	}
 }
 
-// keepsOwnIDs reports whether c, which is of kindOwner, passes no ids but those of the test.
+// keepsOwnIDs reports whether c, which is of kindOwner, passes no ids but those of Config.Identity.
 func (s *Server) keepsOwnIDs(c *call, description callDescription) bool {
 	ids := c.arguments[max(description.paths[0].pathIndex, 0)+1:]
-	return !hasOtherID(ids[:1], s.config.Test.UserID) && !hasOtherID(ids[1:2], s.config.Test.GroupID)
+	return !hasOtherID(ids[:1], s.config.Identity.UserID) && !hasOtherID(ids[1:2], s.config.Identity.GroupID)
 }
 
 // readWords fills words from the memory of the caller of c. Memory that is unreadable, as it then is for the kernel too, reads as 0.

@@ -92,6 +92,9 @@ func (p *retryPolicy) decideRetry(failure *InfrastructureFailure) (decision retr
 // hasFallback reports whether another node, or the client, runs j if this node fails it.
 func (j *Job) hasFallback() bool {
 	if run := j.userRun; run != nil {
+		if run.files.Hints.ActionOptions.GetHasNoFallback() {
+			return false
+		}
 		// Only a test under --label may use the node's network.
 		return !run.files.Hints.IsTest || run.files.Hints.TestOptions.GetHasPrivateNetwork()
 	}

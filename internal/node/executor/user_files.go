@@ -13,6 +13,7 @@ import (
 	"allstop/internal/exec/actioncache"
 	"allstop/internal/exec/command"
 	"allstop/internal/exec/fileview"
+	"allstop/internal/exec/intercept"
 	"allstop/internal/exec/userfilecache"
 	"allstop/internal/store/artifact"
 )
@@ -125,6 +126,10 @@ func (r *userRun) startSession(ctx context.Context, process *command.Command, de
 	description.OpenFileLimit, description.OpenFileHardLimit = options.GetOpenFileLimit(), options.GetOpenFileHardLimit()
 	description.Convention, description.GetWaitDuration = options.GetConvention(), r.files.GetWaitDuration
 	description.HostName = string(options.GetHostName())
+	if action := r.files.Hints.ActionOptions; action != nil {
+		description.Convention, description.HostName = command.ConventionBazel, string(action.HostName)
+		description.Identity = &intercept.Identity{UserID: action.UserId, GroupID: action.GroupId}
+	}
 	r.session, err = r.files.StartSession(ctx, description, process.KillProcesses)
 	return r.session, err
 }
@@ -139,7 +144,7 @@ func (e *Executor) storeUserChanges(ctx context.Context, job *Job, process *comm
 	}
 	run.hasLeftProcesses, run.hasYielded = process.GetExit().HasLeftProcesses, process.HasYielded() && !job.IsCrashShown
 	switch {
-	case process.GetExit().IsOutputTruncated:
+	case process.GetExit().IsOutputTruncated && !run.files.Hints.ActionOptions.GetHasNoFallback():
 		return fmt.Errorf("its output exceeds the limit of %d bytes", limits.CommandOutputSize)
 	case result.ExitCode != 0 && (run.unconfirmedResult != nil || !run.reportsChangesOfFailure()):
 		return nil
@@ -149,7 +154,7 @@ func (e *Executor) storeUserChanges(ctx context.Context, job *Job, process *comm
 		}
 		return nil
 	}
-	if err := run.session.CheckTestOutputs(); err != nil {
+	if err := cmp.Or(run.session.CheckTestOutputs(), run.session.CheckActionOutputs()); err != nil {
 		return err
 	}
 	if result.TimedOut {

@@ -37,7 +37,7 @@ func (j *job) prepareTracing() {
 func (j *job) awaitInPlaceEnd() Reply {
 	select {
 	case reply := <-j.finished:
-		if j.request.Session != nil {
+		if j.request.Session != nil || j.request.isBazelAction() {
 			return j.killDescendants(&reply)
 		}
 		reply.HasDaemons = hasChildren()

@@ -121,7 +121,9 @@ func (j *job) superviseCommand() {
 		kernel.CloseFiles(j.streams)
 		exit := reapUntilExit(pid)
 		j.isFirstReaped.Store(true)
-		j.awaitOutputEnd()
+		if !j.request.isBazelAction() {
+			j.awaitOutputEnd()
+		}
 		j.awaitDescendants()
 		j.finished <- Reply{Exit: exit}
 	}()

@@ -70,7 +70,10 @@ func (j *job) startProcess() (pid int, err error) {
 		j.groupLeaderPID.Store(int64(attributes.Sys.Pgid))
 		defer waitForChild(attributes.Sys.Pgid, 0)
 	}
-	if request.Test != nil {
+	if request.isBazelAction() && j.IsInPlace {
+		defer unix.Umask(unix.Umask(BazelUmask))
+	}
+	if request.Identity != nil {
 		restore, err := j.requestTestIdentity(attributes.Sys)
 		defer restore()
 		if err != nil {

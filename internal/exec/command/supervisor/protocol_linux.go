@@ -63,7 +63,8 @@ type PrepareRequest struct {
 	StackLimit    uint64
 	// OpenFileLimit and OpenFileHardLimit are as in command.Process.
 	OpenFileLimit, OpenFileHardLimit uint64
-	// Convention and Test are as in command.Process.
+	// Convention, Identity and Test are as in command.Process.
+	Identity   *intercept.Identity
 	Convention pb.ProcessConvention
 	Test       *intercept.TestSandbox
 	// DeletesPartialOutputs and IgnoredSignals are as in command.Process.
@@ -140,4 +141,8 @@ func (e replyError) Unwrap() error { return e.errno }
 // ThreadLimits bound the threads of all processes of one command, and of all commands of the node.
 type ThreadLimits struct {
 	Command, Node int
+}
+
+func (r *PrepareRequest) isBazelAction() bool {
+	return r.Convention == pb.ProcessConvention_PROCESS_CONVENTION_BAZEL
 }

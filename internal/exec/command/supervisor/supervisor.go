@@ -99,6 +99,9 @@ func (o *Overlay) GetMountPoint() string {
 	return o.Roots[0]
 }
 
+// BazelUmask is the umask that Bazel gives its actions, whatever that of the user.
+const BazelUmask = 0o022
+
 // FindSearchPath returns the PATH of a command with env.
 func FindSearchPath(env []string) string {
 	searchPath := DefaultPath

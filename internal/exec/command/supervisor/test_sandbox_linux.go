@@ -30,11 +30,11 @@ func enterPrivateNetwork() error {
 	return nil
 }
 
-// requestTestIdentity sets attributes so that the first process has the ids of request.Test. For the host it keeps the account of
+// requestTestIdentity sets attributes so that the first process has the ids of request.Identity. For the host it keeps the account of
 // commands: a nested user namespace maps only that account, so the capabilities of a root user's test apply only to its own files.
 // It runs on the launcher thread. restore must follow the fork.
 func (j *job) requestTestIdentity(attributes *syscall.SysProcAttr) (restore func(), err error) {
-	test, userID, groupID := j.request.Test, os.Geteuid(), os.Getegid()
+	test, userID, groupID := j.request.Identity, os.Geteuid(), os.Getegid()
 	if account := j.request.Account; account != nil {
 		userID, groupID = int(account.Uid), int(account.Gid)
 	}

@@ -1,0 +1,53 @@
+package fileview
+
+import (
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"allstop/internal/base/filetree"
+	"allstop/internal/base/pb"
+)
+
+// An action of the Remote Execution API is an arbitrary program, so it gets the file system's behaviour of a test. Unlike a test it
+// may be cached, and its outputs have no times, owners, attributes or hard links.
+
+// temporaryDirectories are those in which an action, which has no TMPDIR unless it declares one, may leave new entries. Those end with it.
+var temporaryDirectories = []string{"/tmp", "/var/tmp"}
+
+// getActionOptions returns nil unless the command is an action.
+func (s *Session) getActionOptions() *pb.ActionOptions {
+	if s.userFiles == nil {
+		return nil
+	}
+	return s.userFiles.Hints.ActionOptions
+}
+
+// isActionPath reports whether the command is an action, and e belongs to its input root.
+func (s *Session) isActionPath(e *entry) bool { return e.isInRoot && s.getActionOptions() != nil }
+
+// movesForDifferences reports whether the command is a test or an action that runs on its client if a node's file system would differ.
+func (s *Session) movesForDifferences() bool {
+	return s.getTestOptions() != nil || s.getActionOptions() != nil && !s.getActionOptions().HasNoFallback
+}
+
+// HasSearchMarker reports whether the commands of u get SearchMarker in PATH, and the node's TMPDIR. A test or an action may use those values in any way.
+func (u *UserFiles) HasSearchMarker() bool { return !u.Hints.IsTest && u.Hints.ActionOptions == nil }
+
+// CheckActionOutputs returns an error if an action, which must have ended, has left a FIFO or a socket among its declared outputs.
+func (s *Session) CheckActionOutputs() error {
+	outputs := s.getActionOptions().GetOutputs()
+	if len(outputs) == 0 {
+		return nil
+	}
+	// ScanChanges reports the errors of the walk.
+	return filepath.WalkDir(s.getUpperLayer(), func(layerPath string, child fs.DirEntry, _ error) error {
+		name := strings.TrimPrefix(layerPath, s.getUpperLayer())
+		if child != nil && child.Type()&(fs.ModeNamedPipe|fs.ModeSocket) != 0 && slices.ContainsFunc(outputs, func(output string) bool { return filetree.IsWithin(name, output) }) {
+			return fmt.Errorf("its output %q is a FIFO or a socket", name)
+		}
+		return nil
+	})
+}
