@@ -125,7 +125,7 @@ const (
 	ClientDumpSize = 16 << 20
 	// CutFailureCount bounds the failed threads that the cut of a failed build lists.
 	CutFailureCount = 1000
-	// DumpFieldSize bounds the snapshot, the program and each recording in a dump file. It exceeds the frame or part in which each arrives.
+	// DumpFieldSize bounds each recording, and each element of the snapshot and the program, in a dump file. It exceeds the frame or part in which each arrives.
 	DumpFieldSize = 2 * NodeDumpSize
 	// DumpSize bounds a dump file.
 	DumpSize = 16 << 30

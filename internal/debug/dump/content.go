@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
@@ -19,7 +20,14 @@ import (
 // gigabytes is refused at its first invalid field. No two fields of a dump are equal, so none compresses to less than a
 // byte, and compressedSize bounds their number.
 func decodeContent(source io.Reader, compressedSize uint64, content *pb.Dump) error {
-	reader, knownFields := bufio.NewReader(source), content.ProtoReflect().Descriptor().Fields()
+	return decodeFields(bufio.NewReader(source), compressedSize, content.ProtoReflect(), 0)
+}
+
+// maxSplitDepth reaches the targets of a program.
+const maxSplitDepth = 2
+
+// decodeFields also decodes a singular message above limits.DumpFieldSize one field at a time.
+func decodeFields(reader *bufio.Reader, compressedSize uint64, message protoreflect.Message, depth int) error {
 	var field []byte
 	for range compressedSize + 1 {
 		tag, err := binary.ReadUvarint(reader)
@@ -29,35 +37,39 @@ func decodeContent(source io.Reader, compressedSize uint64, content *pb.Dump) er
 		if err != nil {
 			return err
 		}
-		if field, err = readField(reader, tag, field[:0]); err != nil {
+		number, wireType := protowire.DecodeTag(tag)
+		if !number.IsValid() || wireType != protowire.VarintType && wireType != protowire.BytesType {
+			return fmt.Errorf("it has the invalid tag %d", tag)
+		}
+		value, err := binary.ReadUvarint(reader)
+		if err != nil {
+			return err
+		}
+		descriptor := message.Descriptor().Fields().ByNumber(number)
+		field = protowire.AppendVarint(protowire.AppendVarint(field[:0], tag), value)
+		switch {
+		case wireType == protowire.VarintType:
+		case value <= limits.DumpFieldSize:
+			headerSize := len(field)
+			field = slices.Grow(field, int(value))[:headerSize+int(value)]
+			_, err = io.ReadFull(reader, field[headerSize:])
+		case value <= maxContentSize && depth < maxSplitDepth && descriptor != nil && descriptor.Message() != nil && descriptor.Cardinality() != protoreflect.Repeated:
+			part := &io.LimitedReader{R: reader, N: int64(value)}
+			if field, err = field[:0], decodeFields(bufio.NewReader(part), compressedSize, message.Mutable(descriptor).Message(), depth+1); err == nil && part.N > 0 {
+				err = io.ErrUnexpectedEOF
+			}
+		default:
+			err = fmt.Errorf("its field %d has %d bytes, which exceeds the limit of %d", number, value, limits.DumpFieldSize)
+		}
+		if err != nil {
 			return err
 		}
 		// A later format version, which follows the other fields, can have more of them.
-		if number, _ := protowire.DecodeTag(tag); knownFields.ByNumber(number) != nil {
-			if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(field, content); err != nil {
+		if descriptor != nil {
+			if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(field, message.Interface()); err != nil {
 				return err
 			}
 		}
 	}
 	return fmt.Errorf("its %d bytes expand to more than as many fields", compressedSize)
-}
-
-// readField appends tag and the value that follows it in reader to buffer.
-func readField(reader *bufio.Reader, tag uint64, buffer []byte) ([]byte, error) {
-	number, wireType := protowire.DecodeTag(tag)
-	if !number.IsValid() || wireType != protowire.VarintType && wireType != protowire.BytesType {
-		return nil, fmt.Errorf("it has the invalid tag %d", tag)
-	}
-	value, err := binary.ReadUvarint(reader)
-	buffer = protowire.AppendVarint(protowire.AppendVarint(buffer, tag), value)
-	if err != nil || wireType == protowire.VarintType {
-		return buffer, err
-	}
-	if value > limits.DumpFieldSize {
-		return nil, fmt.Errorf("its field %d has %d bytes, which exceeds the limit of %d", number, value, limits.DumpFieldSize)
-	}
-	headerSize := len(buffer)
-	buffer = slices.Grow(buffer, int(value))[:headerSize+int(value)]
-	_, err = io.ReadFull(reader, buffer[headerSize:])
-	return buffer, err
 }
