@@ -31,6 +31,10 @@ type NodeState struct {
 // the artifacts of the builds after lastKeptBuild. A refusal says what an operator must do.
 func AdmitNode(node NodeState, pool *pb.PoolHistory) (lastKeptBuild ids.Build, refusal error) {
 	err := CheckCompatible(node.History, pool)
+	// A backup from before pool ids gets a new id when it is restored, so the id that a node has stored since proves nothing.
+	if len(pool.GetMarkers()) > 0 && pool.Markers[0].IsRestore && !node.IsRunning && (node.History == nil || errors.Is(err, ErrOtherPool)) && node.PoolID != GetPoolID(pool) {
+		node.History, node.PoolID, err = nil, 0, nil
+	}
 	if poolID := GetPoolID(pool); node.History == nil && node.LastBuild > 0 && node.PoolID != poolID && !node.HasPoolArtifact && !node.IsAdopted {
 		if node.PoolID == 0 {
 			return 0, errors.New("the data directory has artifacts of builds, but no record of their pool; " +
