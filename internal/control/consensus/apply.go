@@ -64,16 +64,12 @@ func (n *Node) applyBatch(entry *raftpb.Entry) error {
 		return nil
 	}
 	n.applied.batches[batch.Member] = batch.Id
-	outcomes := make([]outcome, len(batch.Commands))
-	for index, command := range batch.Commands {
-		result, err := n.config.StateMachine.ApplyCommand(entry.GetIndex(), command)
-		if err != nil {
-			return err
-		}
-		outcomes[index].result = result
+	results, err := n.config.StateMachine.ApplyCommands(entry.GetIndex(), batch.Commands)
+	if err != nil {
+		return err
 	}
 	if batch.Member == n.config.Name {
-		n.proposals.completeBatch(batch.Id, func(index int) outcome { return outcomes[index] })
+		n.proposals.completeBatch(batch.Id, func(index int) outcome { return outcome{result: results[index]} })
 	}
 	return nil
 }

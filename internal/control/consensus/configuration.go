@@ -20,6 +20,9 @@ import (
 // ErrUnsafeChange means that a change of the members would leave the group without a quorum.
 var ErrUnsafeChange = errors.New("the change would leave no quorum")
 
+// RefusedChangeError has the result of Config.CheckVoterChange.
+type RefusedChangeError struct{ error }
+
 // memberChange replaces or, with ConfChangeRemoveNode, removes one member.
 type memberChange struct {
 	kind   raftpb.ConfChangeType
@@ -27,9 +30,9 @@ type memberChange struct {
 }
 
 // AddMember adds a learner, waits until it is ready, and makes it a voter. For an existing member it
-// changes the address.
+// changes the address. After a RefusedChangeError, the learner has been removed.
 func (n *Node) AddMember(ctx context.Context, name, address string) error {
-	return n.changeMembers(ctx, func(status *Status) (*memberChange, bool, error) {
+	err := n.changeMembers(ctx, func(status *Status) (*memberChange, bool, error) {
 		member, found := status.FindMember(name)
 		switch {
 		case !found:
@@ -37,16 +40,51 @@ func (n *Node) AddMember(ctx context.Context, name, address string) error {
 		case member.Address != address:
 			return &memberChange{raftpb.ConfChangeUpdateNode, &pb.RaftMember{Name: name, Address: address, Learner: member.Learner}}, false, nil
 		case member.Learner && member.Ready:
-			return &memberChange{raftpb.ConfChangeAddNode, &pb.RaftMember{Name: name, Address: address}}, false, nil
+			return n.checkVoterChange(status, member, &memberChange{raftpb.ConfChangeAddNode, &pb.RaftMember{Name: name, Address: address}})
 		}
 		return nil, !member.Learner, nil
 	})
+	if _, isRefused := errors.AsType[RefusedChangeError](err); isRefused {
+		return errors.Join(err, n.RemoveMember(ctx, name))
+	}
+	return err
+}
+
+// checkVoterChange is the end of a plan for changeMembers that adds or removes the vote of changed.
+func (n *Node) checkVoterChange(status *Status, changed Member, change *memberChange) (*memberChange, bool, error) {
+	if n.config.CheckVoterChange == nil {
+		return change, false, nil
+	}
+	// A ready voter has reported its zone. Each voter is ready or failed within failureTicks.
+	if slices.ContainsFunc(status.Members, func(member Member) bool { return !member.Learner && !member.Ready && !member.Failed }) {
+		return nil, false, nil
+	}
+	after := status.ListVoterZones()
+	if delete(after, changed.Name); changed.Learner {
+		after[changed.Name] = changed.Zone
+	}
+	if err := n.config.CheckVoterChange(status.ListVoterZones(), after); err != nil {
+		return nil, false, RefusedChangeError{err}
+	}
+	return change, false, nil
+}
+
+// ListVoterZones returns the zone of each voter, by name.
+func (s *Status) ListVoterZones() map[string]string {
+	zones := map[string]string{}
+	for _, member := range s.Members {
+		if !member.Learner {
+			zones[member.Name] = member.Zone
+		}
+	}
+	return zones
 }
 
 // RemoveMember removes a member, if there is one of that name. It returns once the others can restart without that member.
 func (n *Node) RemoveMember(ctx context.Context, name string) error {
 	err := n.changeMembers(ctx, func(status *Status) (*memberChange, bool, error) {
-		if _, found := status.FindMember(name); !found {
+		removed, found := status.FindMember(name)
+		if !found {
 			return nil, true, nil
 		}
 		voterCount, readyCount, failedCount := 0, 0, 0
@@ -66,7 +104,11 @@ func (n *Node) RemoveMember(ctx context.Context, name string) error {
 		if readyCount <= voterCount/2 {
 			return nil, false, nil // Each other voter is ready or failed within failureTicks.
 		}
-		return &memberChange{raftpb.ConfChangeRemoveNode, &pb.RaftMember{Name: name}}, false, nil
+		change := &memberChange{raftpb.ConfChangeRemoveNode, &pb.RaftMember{Name: name}}
+		if removed.Learner || removed.Failed {
+			return change, false, nil // That only makes a quorum easier to reach.
+		}
+		return n.checkVoterChange(status, removed, change)
 	})
 	if err != nil {
 		return err

@@ -58,8 +58,8 @@ var (
 // StateMachine is the replicated state. Its methods are called from one goroutine, and an error from
 // any of them stops the member.
 type StateMachine interface {
-	// ApplyCommand must be deterministic. Several commands can have the same index.
-	ApplyCommand(index uint64, command []byte) (result any, err error)
+	// ApplyCommands returns a result for each command of the entry at index. It must be deterministic, and no reader may see a part of them.
+	ApplyCommands(index uint64, commands [][]byte) (results []any, err error)
 	EncodeSnapshot() ([]byte, error)
 	RestoreSnapshot(snapshot []byte) error
 }
@@ -79,6 +79,9 @@ type Config struct {
 	Zone string
 	// CheckNewGroup, if set, gets the zone of each member by name. An error prevents the creation of the group.
 	CheckNewGroup func(zones map[string]string) error
+	// CheckVoterChange, if set, gets the zones of the voters before and after an addition, or the removal of one that has
+	// not failed. An error prevents the change. No other change can come between the check and the change.
+	CheckVoterChange func(before, after map[string]string) error
 	// TrustDisk asserts that Directory has lost nothing, so that a bare quorum can start. It is off
 	// because a wrong assertion loses committed entries. Turn it on for one start, when another member
 	// is permanently gone. See journal/controller-replication.md.

@@ -42,11 +42,13 @@ type commandList struct {
 	commands []string
 }
 
-func (l *commandList) ApplyCommand(_ uint64, command []byte) (any, error) {
+func (l *commandList) ApplyCommands(_ uint64, commands [][]byte) (results []any, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.commands = append(l.commands, string(command))
-	return len(l.commands) - 1, nil
+	for _, command := range commands {
+		results, l.commands = append(results, len(l.commands)), append(l.commands, string(command))
+	}
+	return results, nil
 }
 
 func (l *commandList) EncodeSnapshot() ([]byte, error) {

@@ -39,7 +39,7 @@ func (s *administrationService) DrainNode(ctx context.Context, request *pb.Drain
 	}
 	// A request that changes nothing is applied too, so that a delayed earlier one cannot follow it.
 	var auditRecord *pb.AuditRecord
-	if node := s.findNode(request.Node); node == nil || node.Record.Draining != request.Draining {
+	if node := s.findNode(request.Node); node == nil || (node.Record.Router || c.state.IsDrainedByAdministrator(request.Node)) != request.Draining {
 		action := "drain"
 		if !request.Draining {
 			action = "undrain"
@@ -137,7 +137,7 @@ func (s *administrationService) AddController(ctx context.Context, request *pb.A
 			return false, status.Errorf(codes.DeadlineExceeded, "controller %s at %s has not caught up within %v, and does not vote; check its log, then add it again or remove it",
 				request.Name, request.Address, memberChangeTimeout)
 		}
-		return false, c.convertError(err)
+		return isRefusedChange(err), c.convertError(err)
 	})
 	return c.listControllers(), err
 }
@@ -148,14 +148,11 @@ func (s *administrationService) RemoveController(ctx context.Context, request *p
 	if err != nil {
 		return nil, err
 	}
-	if err := c.checkZoneOfRemoval(request.Name); err != nil {
-		return nil, err
-	}
 	err = c.changeMember(ctx, request.Name, newAuditRecord(user, "remove controller", 0, request.Name), func() (bool, error) {
 		ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 		defer cancel()
 		err := c.raft.RemoveMember(ctx, request.Name)
-		return errors.Is(err, consensus.ErrUnsafeChange), c.convertError(err)
+		return isRefusedChange(err), c.convertError(err)
 	})
 	return c.listControllers(), err
 }

@@ -185,6 +185,7 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 		Bootstrap:        config.Bootstrap,
 		Zone:             config.Zone,
 		CheckNewGroup:    membership.CheckFirstControllerZones,
+		CheckVoterChange: c.checkVoterZones,
 		TrustDisk:        config.TrustDisk,
 		Listener:         server.ListenStreams(transport.LaneRaft, []identity.Role{identity.RoleController}),
 		Dialer:           dialer,

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"time"
 
@@ -21,17 +22,12 @@ const zoneInterval = time.Second
 
 // listVoterZones returns the zone of each voter, by name.
 func (c *controller) listVoterZones() map[string]string {
-	zones := map[string]string{}
 	raftStatus, _ := c.raft.GetStatus()
-	for _, member := range raftStatus.Members {
-		if !member.Learner {
-			zones[member.Name] = member.Zone
-		}
-	}
-	return zones
+	return raftStatus.ListVoterZones()
 }
 
-// checkZoneOfAddition asks added for its zone, if the pool has enough zones for its controllers.
+// checkZoneOfAddition asks added for its zone, if the pool has enough zones for its controllers. That refuses most
+// wrong additions before the controller gets a copy of the state.
 func (c *controller) checkZoneOfAddition(ctx context.Context, added consensus.Member) error {
 	before := c.listVoterZones()
 	if _, isVoter := before[added.Name]; isVoter || !membership.HasZonesForControllers(c.ListNodes()) {
@@ -53,26 +49,24 @@ func (c *controller) checkZoneOfAddition(ctx context.Context, added consensus.Me
 	}
 	after := maps.Clone(before)
 	after[added.Name] = response.Zone
-	return checkVoterZones(before, after)
-}
-
-// checkZoneOfRemoval accepts the removal of a controller that has failed, which only makes a quorum easier to reach.
-func (c *controller) checkZoneOfRemoval(name string) error {
-	raftStatus, _ := c.raft.GetStatus()
-	if member, _ := raftStatus.FindMember(name); member.Failed || !membership.HasZonesForControllers(c.ListNodes()) {
-		return nil
-	}
-	before := c.listVoterZones()
-	after := maps.Clone(before)
-	delete(after, name)
-	return checkVoterZones(before, after)
-}
-
-func checkVoterZones(before, after map[string]string) error {
-	if err := membership.CheckControllerZones(before, after); err != nil {
+	if err := c.checkVoterZones(before, after); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
 	return nil
+}
+
+// checkVoterZones accepts any change unless the pool has enough zones for its controllers.
+func (c *controller) checkVoterZones(before, after map[string]string) error {
+	if !membership.HasZonesForControllers(c.ListNodes()) {
+		return nil
+	}
+	return membership.CheckControllerZones(before, after)
+}
+
+// isRefusedChange reports whether err, from a change of the members, has left them as they were.
+func isRefusedChange(err error) bool {
+	_, isRefused := errors.AsType[consensus.RefusedChangeError](err)
+	return isRefused || errors.Is(err, consensus.ErrUnsafeChange)
 }
 
 func (s *controllerService) GetZone(ctx context.Context, _ *pb.Empty) (*pb.ControllerZone, error) {

@@ -90,16 +90,28 @@ func (s *State) GetChanges() <-chan struct{} {
 	return s.changed
 }
 
-// ApplyCommand runs an encoded pb.PoolCommand and returns a Result. It fails only for a command that this
-// version of the program does not know.
-func (s *State) ApplyCommand(index uint64, data []byte) (any, error) {
-	command := &pb.PoolCommand{}
-	if err := proto.Unmarshal(data, command); err != nil {
-		return nil, fmt.Errorf("decode pool command: %w", err)
+// ApplyCommands runs encoded pb.PoolCommands in one step, so that index identifies one view, and returns a Result
+// for each. It fails only for a command that this version of the program does not know.
+func (s *State) ApplyCommands(index uint64, encoded [][]byte) (results []any, err error) {
+	commands := make([]pb.PoolCommand, len(encoded))
+	for position, data := range encoded {
+		if err := proto.Unmarshal(data, &commands[position]); err != nil {
+			return nil, fmt.Errorf("decode pool command: %w", err)
+		}
 	}
 	defer s.changed.NotifyReceiver()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	results = make([]any, len(commands))
+	for position := range commands {
+		if results[position], err = s.applyCommand(index, &commands[position]); err != nil {
+			return nil, err
+		}
+	}
+	return results, nil
+}
+
+func (s *State) applyCommand(index uint64, command *pb.PoolCommand) (Result, error) {
 	result := Result{Err: s.checkRequest(command.Request)}
 	if result.Err != nil {
 		return result, nil
@@ -162,7 +174,7 @@ func (s *State) ApplyCommand(index uint64, data []byte) (any, error) {
 		s.withdrawAuditRecord(kind.WithdrawAuditRecord)
 		changesView = false
 	default:
-		return nil, errors.New("unknown pool command; a newer version of allstop has written it")
+		return Result{}, errors.New("unknown pool command; a newer version of allstop has written it")
 	}
 	if result.Err == nil {
 		s.commandIndex = index

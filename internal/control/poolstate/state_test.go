@@ -29,9 +29,9 @@ func (s *testState) applyCommand(command *pb.PoolCommand) Result {
 	command.TimeUnixMs = int64(s.index)
 	data, err := proto.Marshal(command)
 	require.NoError(s.t, err)
-	result, err := s.ApplyCommand(s.index, data)
+	results, err := s.ApplyCommands(s.index, [][]byte{data})
 	require.NoError(s.t, err)
-	return result.(Result)
+	return results[0].(Result)
 }
 
 func (s *testState) encodeSnapshot() []byte {
@@ -219,7 +219,7 @@ func TestNodeKeepsDrainingFlagAndIsRemovedOnlyWhenUnused(t *testing.T) {
 }
 
 func TestUnknownFormatsAreRefused(t *testing.T) {
-	_, err := New().ApplyCommand(1, nil)
+	_, err := New().ApplyCommands(1, [][]byte{nil})
 	require.ErrorContains(t, err, "unknown pool command")
 	data, err := proto.Marshal(&pb.PoolSnapshot{FormatVersion: 4})
 	require.NoError(t, err)
