@@ -58,7 +58,7 @@ func describeDraining(response *pb.DrainNodeResponse) string {
 		return "draining, but it does not answer and may have the last copy of an artifact; if it is permanently lost, use `allstop nodes remove`"
 	}
 	if len(response.Builds) == 0 {
-		return "draining, copying its artifacts, which needs two other nodes in service"
+		return "draining, copying its artifacts, which needs two other nodes in service, and room for copies that survive every tolerated failure"
 	}
 	names := make([]string, len(response.Builds))
 	for index, build := range response.Builds {

@@ -14,6 +14,7 @@ import (
 	"allstop/internal/net/identity"
 	"allstop/internal/net/membership"
 	"allstop/internal/net/transport"
+	"allstop/internal/store/artifact"
 )
 
 const (
@@ -32,35 +33,48 @@ type departure struct {
 	dialer      *transport.Dialer
 	agent       *membership.Agent
 	controllers []string
-	// isDrained reports whether other nodes have all artifacts of this one.
-	isDrained func() bool
+	artifacts   *artifact.Service
 
 	// hasJoined is set before the node can get any work.
 	hasJoined atomic.Bool
-	// hasGivenUpCommands is set once handovers no longer wait for commands.
+	// hasGivenUpCommands is set once handovers no longer wait for commands, nor for evictable artifacts.
 	hasGivenUpCommands atomic.Bool
 	// failedCallCount selects the controller, together with the random incarnation.
 	failedCallCount uint64
 }
 
 // leavePool returns once the pool no longer needs the node, once it cannot take over its work, or after timeout.
-func (d *departure) leavePool(ctx context.Context, timeout time.Duration) {
+// It fails if the pool goes on, and may lack an artifact that cannot be replaced.
+func (d *departure) leavePool(ctx context.Context, timeout time.Duration) error {
 	slog.Info("leaving the pool", "timeout", timeout.String())
 	startTime := time.Now()
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("--leave-timeout of %v has passed", timeout))
 	defer cancel()
 	defer time.AfterFunc(timeout/100*commandTimePercent, func() { d.hasGivenUpCommands.Store(true) }).Stop()
-	if err := d.waitForHandovers(ctx); err != nil {
-		slog.Warn("exiting without a complete handover", "error", err)
-		return
+	if !d.hasJoined.Load() {
+		slog.Warn("exiting without a complete handover", "error", "the node has not joined a pool")
+		return nil
 	}
-	slog.Info("left the pool", "duration", time.Since(startTime).String())
+	retryContext, cancelRetries := context.WithCancel(ctx)
+	defer cancelRetries()
+	copies, copyResult := d.artifacts.BeginDeparture(), make(chan error, 1)
+	go func() { copyResult <- sendLastCopies(ctx, retryContext, copies) }()
+	err := d.waitForHandovers(ctx)
+	if err == nil {
+		slog.Info("left the pool", "duration", time.Since(startTime).String())
+		return nil
+	}
+	cancelRetries()
+	copyError := <-copyResult
+	slog.Warn("exiting without a complete handover", "error", errors.Join(err, copyError))
+	// Without successors or controllers, and without a node that stays, the whole pool is shutting down. Its artifacts remain on its disks.
+	if copyError == nil || ctx.Err() == nil && errors.Is(copyError, artifact.ErrNoSuccessor) || errors.Is(context.Cause(ctx), context.Canceled) {
+		return nil
+	}
+	return fmt.Errorf("%w; keep its data directory, start it again and use `allstop drain`", copyError)
 }
 
 func (d *departure) waitForHandovers(ctx context.Context) error {
-	if !d.hasJoined.Load() {
-		return errors.New("the node has not joined a pool")
-	}
 	request, answerTime := &pb.NodeDeparture{Peer: d.self, Departure: pb.Departure_DEPARTURE_BEGUN}, time.Now()
 	for {
 		response, err := d.callController(ctx, request)
@@ -84,6 +98,22 @@ func (d *departure) waitForHandovers(ctx context.Context) error {
 		}
 		if !wakeup.SleepFor(ctx, leavePollInterval) {
 			return context.Cause(ctx)
+		}
+	}
+}
+
+func (d *departure) isDrained() bool {
+	if d.hasGivenUpCommands.Load() {
+		return d.artifacts.CanLeave()
+	}
+	return d.artifacts.IsDrained()
+}
+
+// sendLastCopies makes at least one attempt, and no further one after retryContext has ended.
+func sendLastCopies(ctx, retryContext context.Context, copies *artifact.Departure) error {
+	for {
+		if err := copies.SendCopies(ctx); err == nil || !wakeup.SleepFor(retryContext, leavePollInterval) {
+			return err
 		}
 	}
 }

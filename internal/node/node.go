@@ -216,7 +216,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	pb.RegisterLineageServiceServer(n.server.GetRegistrar(), lineageServer{node: n})
 	pb.RegisterHandoverServiceServer(n.server.GetRegistrar(), handoverServer{node: n})
 	goprofile.RegisterService(n.server)
-	n.departure = &departure{self: peer, dialer: n.dialer, agent: n.agent, controllers: config.Controllers, isDrained: n.artifacts.IsDrained}
+	n.departure = &departure{self: peer, dialer: n.dialer, agent: n.agent, controllers: config.Controllers, artifacts: n.artifacts}
 
 	slog.Info("node started", "name", peer.Name, "address", peer.Address, "incarnation", peer.Incarnation, "slots", config.Slots)
 	group.Go(func() error {
@@ -241,7 +241,9 @@ func RunDaemon(ctx context.Context, config Config) error {
 		select {
 		case <-ctx.Done():
 		case <-config.Leave:
-			n.departure.leavePool(ctx, config.LeaveTimeout)
+			if err := n.departure.leavePool(ctx, config.LeaveTimeout); err != nil {
+				return err
+			}
 			exit()
 		}
 		return nil

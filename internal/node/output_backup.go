@@ -12,9 +12,9 @@ import (
 	"allstop/internal/store/artifact"
 )
 
-// Invariant: the event log gets the result of a command only after two failure domains hold its outputs. Until then
-// nothing has observed that result, so a recovered thread just runs the command again. Afterwards one crash
-// loses no output, so no thread ever has to go back to a command.
+// Invariant: the event log gets the result of a command only after a sufficient set of nodes holds its outputs. Until then
+// nothing has observed that result, so a recovered thread just runs the command again. Afterwards no tolerated
+// failure loses an output, so no thread ever has to go back to a command.
 
 // errOutputLost reports that the only copy of an output was lost before its backup.
 var errOutputLost = errors.New("an output of the command was lost before another node had a copy")

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
 	"allstop/internal/base/pb"
 	"allstop/internal/language/interpreter"
+	"allstop/internal/store/artifact"
 	"allstop/internal/threads/shard"
 	"allstop/internal/threads/tieredlog"
 )
@@ -92,7 +94,10 @@ func (t *threadRun) replayCall(request *pb.Request) (*pb.Outcome, error) {
 	}
 	outcome := shard.GetOutcome(step)
 	if ref := request.GetReadArtifact(); ref.GetSize() > maxInlineSize && outcome.Error == "" {
-		outcome, err = t.readArtifact(ref)
+		// The thread has had this content, so it must not see a loss, which check = False would let it handle.
+		if outcome, err = t.readArtifact(ref); errors.Is(err, artifact.ErrLost) {
+			err = errors.New("cannot replay a call of read_artifact that had succeeded: " + err.Error())
+		}
 	}
 	if r.offset = nextOffset; r.offset == r.end {
 		r.reader = nil

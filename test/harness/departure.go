@@ -19,6 +19,14 @@ func (d *Daemon) WaitForExit() {
 	require.NoError(d.t, command.Wait())
 }
 
+// WaitForExitCode returns once the daemon has exited by itself.
+func (d *Daemon) WaitForExitCode() int {
+	command := d.command
+	d.command = nil
+	_ = command.Wait() // The exit code tells.
+	return command.ProcessState.ExitCode()
+}
+
 // ReadLog returns the log of all runs of the daemon.
 func (d *Daemon) ReadLog() string {
 	content, err := os.ReadFile(d.logPath)

@@ -1118,8 +1118,9 @@ type ArtifactReplica struct {
 	// repeats its requests until all have confirmed.
 	CommittedPlacement uint64 `protobuf:"fixed64,4,opt,name=committed_placement,json=committedPlacement" json:"committed_placement,omitempty"`
 	// A draining node hands over an unsynced copy. The receiver pins it as produced, without fsync, and may evict it once its builds have ended.
+	// With is_backup, the sender gives up its copy, and the receiver checks the others.
 	IsHandover bool `protobuf:"varint,5,opt,name=is_handover,json=isHandover" json:"is_handover,omitempty"`
-	// The receiver keeps an unsynced copy for one running build, and restores the second copy if that is lost.
+	// The receiver keeps an unsynced copy for one running build, and restores the other copies if they are lost.
 	IsBackup bool `protobuf:"varint,6,opt,name=is_backup,json=isBackup" json:"is_backup,omitempty"`
 	// The suitable nodes have refused the backup, so the receiver treats it as PERSIST_PURPOSE_REQUIRED_REPAIR.
 	IsLastResort  bool `protobuf:"varint,7,opt,name=is_last_resort,json=isLastResort" json:"is_last_resort,omitempty"`

@@ -24,6 +24,8 @@ type nodeIndex struct {
 	getMedianInstability func() uint32
 	// listBackupKeys is parallel to usable. Most rounds choose no backup, so it is computed on first use.
 	listBackupKeys func() []backupKey
+	// getCensus is computed on first use too.
+	getCensus func() membership.Census
 	// leastRisks caches the result of countRisks for the best backups of an owner with the given domains.
 	leastRisks map[membership.FailureDomains]int
 }
@@ -48,6 +50,7 @@ func newNodeIndex(nodes []*pb.NodeStatus) nodeIndex {
 		slices.Sort(values)
 		return values[len(values)/2]
 	})
+	index.getCensus = sync.OnceValue(func() membership.Census { return membership.NewCensus(nodes) })
 	index.listBackupKeys = sync.OnceValue(func() (keys []backupKey) {
 		for _, node := range index.usable {
 			candidate := membership.NewCandidate(membership.HashName(node.Record.Peer.Name))

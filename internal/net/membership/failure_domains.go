@@ -7,8 +7,8 @@ import (
 )
 
 // This file is the placement rule for every kind of copy: event logs, replicas of artifacts and backups of outputs.
-// A pool tolerates one group failure at a time: any two nodes, one zone, or all spot nodes. The number of copies
-// covers the first, and Holders.CountRisks the other two.
+// A pool tolerates one group failure at a time: any two nodes, one zone, or all spot nodes. Census.CanSurviveFailures
+// decides whether a set of holders survives all of them.
 
 // SpotLabel has the value "true" on a machine that may vanish at any time, together with all others of its kind.
 const SpotLabel = "spot"
@@ -71,13 +71,18 @@ type Census struct {
 	zoneCounts           map[unique.Handle[string]]int
 }
 
-// NewCensus counts those of nodes that are in service. One that is only unreachable or slow is, since it has not failed yet.
+// IsInService reports whether node can take copies. One that is only unreachable or slow can, since it has not failed yet.
+func IsInService(node *pb.NodeStatus) bool {
+	impairment := node.GetImpairment().GetKind()
+	return node.GetHealth() != pb.NodeHealth_NODE_HEALTH_DEAD && !node.GetRecord().GetDraining() &&
+		impairment != pb.ImpairmentKind_IMPAIRMENT_KIND_DISK && impairment != pb.ImpairmentKind_IMPAIRMENT_KIND_NETWORK
+}
+
+// NewCensus counts those of nodes that are in service.
 func NewCensus(nodes []*pb.NodeStatus) Census {
 	census := Census{zoneCounts: map[unique.Handle[string]]int{}}
 	for _, node := range nodes {
-		impairment := node.GetImpairment().GetKind()
-		if node.GetHealth() == pb.NodeHealth_NODE_HEALTH_DEAD || node.GetRecord().GetDraining() ||
-			impairment == pb.ImpairmentKind_IMPAIRMENT_KIND_DISK || impairment == pb.ImpairmentKind_IMPAIRMENT_KIND_NETWORK {
+		if !IsInService(node) {
 			continue
 		}
 		domains := GetFailureDomains(node.GetRecord())
@@ -102,15 +107,28 @@ func (c Census) GetFailedNodeCount() int {
 	return min(max(c.nodeCount-minNodeCount, 0), maxFailedNodeCount)
 }
 
+// GetCopyCount returns the least number of copies that survives the failure of arbitrary nodes. It is at least 2, however small the pool is.
+func (c Census) GetCopyCount() int { return max(c.GetFailedNodeCount(), 1) + 1 }
+
+// CanSurviveFailures reports whether no failure that the pool tolerates takes fatalCount of holders, including the first.
+// For copies of an artifact, fatalCount is holders.Count. The zero Census tolerates only the failure of one node.
+func (c Census) CanSurviveFailures(holders Holders, fatalCount int) bool {
+	return fatalCount >= c.GetCopyCount() && c.countAvoidableRisks(holders, fatalCount) == 0
+}
+
 // CountAvoidableRisks returns the number of failure domains that contain all of holders, but not all nodes in service.
 func (c Census) CountAvoidableRisks(holders Holders) int {
+	return c.countAvoidableRisks(holders, max(holders.Count, 1))
+}
+
+func (c Census) countAvoidableRisks(holders Holders, fatalCount int) int {
 	if c.zoneCounts[holders.First.Zone] == c.nodeCount {
 		holders.zoneCount = 0
 	}
 	if c.spotCount == c.nodeCount {
 		holders.spotCount = 0
 	}
-	return holders.CountRisks(max(holders.Count, 1))
+	return holders.CountRisks(fatalCount)
 }
 
 // ComputeFingerprint changes whenever the holders that were sufficient may no longer be.

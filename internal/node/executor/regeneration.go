@@ -71,7 +71,9 @@ func (e *Executor) useArtifact(ctx context.Context, ref *pb.ArtifactRef, use Art
 			return fmt.Errorf("%w; thread %d produced it on %s", err, ref.Producer.Id, ref.Node)
 		}
 		regenerated, reason := e.requestRegeneration(ctx, ref)
-		if reason != nil {
+		if reason != nil && ctx.Err() != nil {
+			return ctx.Err()
+		} else if reason != nil {
 			return &regenerationError{ref: ref, lostErr: err, answer: status.Convert(reason)}
 		}
 		ref = ref.CloneVT()

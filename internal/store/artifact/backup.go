@@ -14,19 +14,32 @@ import (
 	"allstop/internal/base/pb"
 )
 
-// A backed-up artifact has unsynced copies in two failure domains while its build runs. Each holder restores the
-// other copy when the pool changes, and its own when that is found corrupt.
-// A holder that restarts forgets that duty, but the other one then asks it again.
+// A backed-up artifact has a sufficient set of unsynced copies while its build runs. Each holder restores the
+// others when the pool changes or it has restarted, and its own when that is found corrupt.
 
 // repetitionTimeout is how long a node waits for the repetition of a refused write before it takes backups again.
 const repetitionTimeout = 5 * time.Second
+
+// backupState is what a holder knows about the other copies of one artifact. The zero value has them checked in the next round.
+type backupState struct {
+	// fingerprint is the poolView.fingerprint at which they were last confirmed.
+	fingerprint uint64
+	// retryTime is zero if they were sufficient. Otherwise they were the last resort, and the holder then looks for room again.
+	retryTime time.Time
+}
+
+func newBackupState(fingerprint uint64, isLastResort bool) backupState {
+	if isLastResort {
+		return backupState{fingerprint, time.Now().Add(exclusionDuration)}
+	}
+	return backupState{fingerprint: fingerprint}
+}
 
 // backupTable lists the backed-up artifacts that this node holds. Its zero value is ready for concurrent use.
 type backupTable struct {
 	// batcher is separate from that of syncs, so that a backup waits for no fsync.
 	batcher syncBatcher
-	// fingerprints has the poolView.fingerprint at which each artifact last had both copies.
-	fingerprints sync.Map // syncKey -> uint64
+	states  sync.Map // syncKey -> backupState
 	// movingCopy is the copy that backupMover is about to delete, or nil. The node confirms no backup of it.
 	movingCopy atomic.Pointer[contentID]
 	// refusalTime is nil unless the disk had no space for the last PutContent. The space that backupMover frees is for its repetition.
@@ -42,13 +55,18 @@ func (t *backupTable) recordWrite(err error) {
 	}
 }
 
-// BackUpArtifact returns once ref survives the failure of one node, one zone or all spot nodes, until build ends. Unlike
-// SyncArtifact, it makes two copies and no fsync. If no suitable node has space beyond its reserve, any second node will do.
-// If the copy fits on none, the error is ErrDisksRefused.
+// BackUpArtifact returns once ref survives every failure that the pool tolerates, until build ends. Unlike SyncArtifact,
+// it makes no fsync. While the suitable nodes have no space beyond their reserves, any two nodes will do.
+// If a second copy fits on none, the error is ErrDisksRefused.
 func (s *Service) BackUpArtifact(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) error {
+	_, err := s.backUpArtifact(ctx, build, ref)
+	return err
+}
+
+func (s *Service) backUpArtifact(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) (isLastResort bool, err error) {
 	id, err := parseRef(ref)
 	if err != nil {
-		return err
+		return false, err
 	}
 	replica := newReplica(getHint(ref).newRef(id), build)
 	if replica.IsBackup = true; s.offerLocalCopy(id, replica) {
@@ -58,22 +76,32 @@ func (s *Service) BackUpArtifact(ctx context.Context, build ids.Build, ref *pb.A
 		err = s.remote.syncReplicas(ctx, replica)
 	}
 	if errors.Is(err, ErrDisksRefused) {
-		return s.remote.syncReplicas(ctx, newLastResort(replica))
+		return true, s.remote.syncReplicas(ctx, newLastResort(replica))
 	}
-	return err
+	return false, err
 }
 
 // newLastResort copies replica, because a request with it may still be in progress.
 func newLastResort(replica *pb.ArtifactReplica) *pb.ArtifactReplica {
-	return &pb.ArtifactReplica{Artifact: replica.Artifact, BuildSet: replica.BuildSet, Content: replica.Content, IsBackup: true, IsLastResort: true}
+	return &pb.ArtifactReplica{
+		Artifact: replica.Artifact, BuildSet: replica.BuildSet, Content: replica.Content, IsHandover: replica.IsHandover, IsBackup: true, IsLastResort: true,
+	}
+}
+
+// newBackupHandover returns the request of a holder that gives up its copy.
+func (s *Service) newBackupHandover(key syncKey) *pb.ArtifactReplica {
+	replica := newReplica(locationHint{s.name, key.pin.group}.newRef(key.id), key.pin.build)
+	replica.IsBackup, replica.IsHandover = true, true
+	return replica
 }
 
 // acceptBackup makes this node a holder of replica, which names one build. The pin is that of a producer, so the copy is not evicted.
-func (s *Service) acceptBackup(ctx context.Context, pins replicaPins, replica *pb.ArtifactReplica) error {
-	pin, fingerprint := pinKey{pins.builds.getNewestBuild(), pins.group}, s.remote.getView().fingerprint
-	purpose := pb.PersistPurpose_PERSIST_PURPOSE_OPTIONAL_REPAIR
+func (s *Service) acceptBackup(ctx context.Context, pins replicaPins, replica *pb.ArtifactReplica, purpose pb.PersistPurpose) error {
+	pin, state := pinKey{pins.builds.getNewestBuild(), pins.group}, newBackupState(s.remote.getView().fingerprint, replica.GetIsLastResort())
 	if replica.GetIsLastResort() {
 		purpose = pb.PersistPurpose_PERSIST_PURPOSE_REQUIRED_REPAIR
+	} else if purpose == pb.PersistPurpose_PERSIST_PURPOSE_UNSPECIFIED {
+		purpose = pb.PersistPurpose_PERSIST_PURPOSE_OPTIONAL_REPAIR
 	}
 	var modifiedTime time.Time
 	s.store.visitObject(pins.id.digest, func(o *object) {
@@ -88,6 +116,10 @@ func (s *Service) acceptBackup(ctx context.Context, pins replicaPins, replica *p
 		err := s.admitCopy(pins.id, purpose, func() error {
 			return s.ensureCopy(ctx, pins.id, pin.build, replica, pb.PersistPurpose_PERSIST_PURPOSE_UNSPECIFIED)
 		})
+		if errors.Is(err, errNoSpace) && replica.GetIsLastResort() && !replica.GetIsHandover() {
+			// The third copies of other outputs make room for the second of this one.
+			s.store.refusedSize.Store(pins.id.size)
+		}
 		if err != nil {
 			return err
 		}
@@ -95,30 +127,55 @@ func (s *Service) acceptBackup(ctx context.Context, pins replicaPins, replica *p
 	if moving := s.backups.movingCopy.Load(); moving != nil && *moving == pins.id {
 		return errNoSpace
 	}
-	s.backups.fingerprints.LoadOrStore(syncKey{pin, pins.id}, fingerprint)
+	if replica.GetIsHandover() && !replica.GetIsLastResort() {
+		state = backupState{}
+	}
+	key := syncKey{pin, pins.id}
+	previous, isKnown := s.backups.states.LoadOrStore(key, state)
+	if !isKnown {
+		if err := s.store.getPinLog(pin.build).appendRecords(pinRecord{pins.id, pin.group, backupMarker}); err != nil {
+			s.backups.states.Delete(key)
+			return err
+		}
+	} else if replica.GetIsLastResort() {
+		s.backups.states.Store(key, backupState{previous.(backupState).fingerprint, state.retryTime})
+	}
 	return s.store.pinCopy(pins.id, pin, pinProduced)
 }
 
 // repairBackups runs one round. An artifact that it cannot back up is left for the next.
 func (s *Service) repairBackups(ctx context.Context) {
+	if s.repairer.isSuspended.Load() {
+		return
+	}
 	fingerprint := s.remote.getView().fingerprint
 	var group errgroup.Group
 	group.SetLimit(repairBatchSize)
-	for entry, confirmedFingerprint := range s.backups.fingerprints.Range {
-		key := entry.(syncKey)
+	for entry, value := range s.backups.states.Range {
+		key, state := entry.(syncKey), value.(backupState)
 		if s.pool.HasBuildEnded(key.pin.build) {
-			s.backups.fingerprints.Delete(key)
-		} else if confirmedFingerprint != fingerprint || s.store.findCopy(key.id) == nil {
+			s.backups.states.Delete(key)
+		} else if state.fingerprint != fingerprint || !state.retryTime.IsZero() && time.Now().After(state.retryTime) || s.store.findCopy(key.id) == nil {
 			group.Go(func() error {
-				err := s.BackUpArtifact(ctx, key.pin.build, locationHint{s.name, key.pin.group}.newRef(key.id))
+				isLastResort, err := s.backUpArtifact(ctx, key.pin.build, locationHint{s.name, key.pin.group}.newRef(key.id))
 				if err == nil {
-					s.backups.fingerprints.Store(key, fingerprint)
+					s.backups.states.Store(key, newBackupState(fingerprint, isLastResort))
 				} else if errors.Is(err, ErrLost) {
-					s.backups.fingerprints.Delete(key)
+					s.backups.states.Delete(key)
 				}
 				return nil
 			})
 		}
 	}
 	_ = group.Wait() // No function of the group returns an error.
+}
+
+// haveBackupsSufficientHolders reports whether each backup of a running build has been confirmed in view, and not as a last resort.
+func (s *Service) haveBackupsSufficientHolders(view *poolView) bool {
+	for entry, state := range s.backups.states.Range {
+		if key := entry.(syncKey); state != newBackupState(view.fingerprint, false) && !s.pool.HasBuildEnded(key.pin.build) && s.store.findCopy(key.id) != nil {
+			return false
+		}
+	}
+	return true
 }

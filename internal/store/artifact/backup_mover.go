@@ -25,7 +25,7 @@ func (m *backupMover) moveBackups(ctx context.Context) {
 	if !needsSpace() {
 		return
 	}
-	for entry := range s.backups.fingerprints.Range {
+	for entry := range s.backups.states.Range {
 		key := entry.(syncKey)
 		if key.pin.group.belongsTo(s.groups.nameHash) || !s.changeOnlyBackup(key, func(*object) {}) {
 			continue
@@ -46,15 +46,14 @@ func (m *backupMover) moveBackups(ctx context.Context) {
 func (s *Service) moveBackup(ctx context.Context, key syncKey, isRequired bool) error {
 	s.backups.movingCopy.Store(&key.id)
 	defer s.backups.movingCopy.Store(nil)
-	replica := newReplica(locationHint{s.name, key.pin.group}.newRef(key.id), key.pin.build)
-	replica.IsBackup = true
+	replica := s.newBackupHandover(key)
 	err := s.remote.syncReplicas(ctx, replica)
 	if err != nil && isRequired {
 		err = s.remote.syncReplicas(ctx, newLastResort(replica))
 	}
 	if err == nil {
 		s.changeOnlyBackup(key, func(o *object) {
-			s.backups.fingerprints.Delete(key)
+			s.backups.states.Delete(key)
 			s.store.deleteCopyLocked(key.id.digest, o)
 		})
 	}

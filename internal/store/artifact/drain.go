@@ -2,6 +2,7 @@ package artifact
 
 import (
 	"context"
+	"slices"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
@@ -45,8 +46,14 @@ func (plan *repairPlan) addHandovers(name digest, o *object) (isPending bool) {
 		if isPending = true; holder == nil || !plan.isEligible(holder) {
 			holder = plan.selectHandoverTarget(plan.view.resolveGroup(name, p.group), o.copy.source)
 		}
+		requests := plan.requests
+		if builds.removeBuilds(plan.ended).isEmpty() {
+			requests = plan.evictableRequests
+		} else if holder == nil {
+			plan.lacksPlacement = true
+		}
 		if holder != nil {
-			plan.requests[holder] = append(plan.requests[holder], &pb.ArtifactReplica{
+			requests[holder] = append(requests[holder], &pb.ArtifactReplica{
 				Artifact: locationHint{plan.self.GetName(), p.group}.newRef(contentID{name, o.size}),
 				BuildSet: plan.encodeBuilds(builds), IsHandover: true,
 			})
@@ -75,6 +82,17 @@ func (plan *repairPlan) selectHandoverTarget(group replicaGroup, source *member)
 	return plan.view.selectMember(group, plan.isEligible)
 }
 
+// dropDamagedHandovers verifies the copies that the scrubber does not cover. The receiver would search all nodes for each damaged one.
+func (r *repairer) dropDamagedHandovers(ctx context.Context, batch []*pb.ArtifactReplica) []*pb.ArtifactReplica {
+	return slices.DeleteFunc(slices.Clone(batch), func(replica *pb.ArtifactReplica) bool {
+		if !replica.GetIsHandover() || replica.GetIsBackup() {
+			return false
+		}
+		r.service.store.verifyCopy(ctx, getContentID(replica))
+		return r.service.store.findCopy(getContentID(replica)) == nil
+	})
+}
+
 // acceptHandover stores and pins a copy. It omits one of ended builds that the evictor would delete for lack of space.
 func (s *Service) acceptHandover(ctx context.Context, pins replicaPins, replica *pb.ArtifactReplica, purpose pb.PersistPurpose) error {
 	isEvictable := true
@@ -94,28 +112,34 @@ func (s *Service) acceptHandover(ctx context.Context, pins replicaPins, replica 
 	return err
 }
 
-// IsDrained reports whether this node is draining, and other nodes have confirmed all its present copies. It examines
-// each of them, and has repair send those that are missing.
-func (s *Service) IsDrained() bool {
+// IsDrained reports whether this node is draining, and other nodes have confirmed all its present copies: the synced and
+// backed-up ones in sufficient sets. It examines each of them, and has repair send those that are missing.
+func (s *Service) IsDrained() bool { return s.isDrained(true) }
+
+// CanLeave is IsDrained without the unsynced copies of ended builds, which any node may evict.
+func (s *Service) CanLeave() bool { return s.isDrained(false) }
+
+func (s *Service) isDrained(includesEvictable bool) bool {
 	view := s.remote.getView()
 	self := view.membersByName[s.name]
 	if self == nil || !self.isDraining {
 		return false
 	}
 	plan, _ := s.repairer.preparePlan(view, self)
-	isDrained := len(view.selectReplicas(digest{}, groupByDigest, plan.isEligible)) >= 2
+	isDrained := len(view.selectReplicas(digest{}, groupByDigest, plan.isEligible)) >= 2 && s.haveBackupsSufficientHolders(view)
 	// On a hung disk, a request never returns although its sender has cancelled it.
 	for _, ctx := range s.awaitedRequests.Range {
 		isDrained = isDrained && ctx.(context.Context).Err() != nil
 	}
 	s.store.visitObjects(func(name digest, o *object) {
 		if o.copy != nil && plan.addObject(name, o) {
-			isDrained = false
+			isDrained = isDrained && !includesEvictable && len(plan.requests) == 0
 			s.store.markChanged(name)
 			clear(plan.requests)
+			clear(plan.evictableRequests)
 		}
 	})
-	return isDrained
+	return isDrained && !plan.lacksPlacement
 }
 
 // CheckDrained returns the result of IsDrained on the node name. The error is transport.ErrNodeDead if that is dead and answers on no path.

@@ -17,6 +17,7 @@ func (n *testNode) startDraining() {
 func (n *testNode) repairUntilDrained() {
 	n.cluster.waitUntil("the node is drained", func() bool {
 		n.repairer.repairReplicas(n.cluster.ctx)
+		n.repairBackups(n.cluster.ctx)
 		return n.IsDrained()
 	})
 }

@@ -42,7 +42,7 @@ func TestPlacementSurvivesEveryGroupFailure(t *testing.T) {
 			survives := func(m *member) bool { return nodes[slices.Index(view.members, m)].Record.Labels[label[0]] != label[1] }
 			require.Equal(t, slices.ContainsFunc(view.members, survives), slices.ContainsFunc(placement, survives), "loss of %s=%s", label[0], label[1])
 		}
-		require.True(t, isSufficient(view.census, placement, replicaCount))
+		require.True(t, isSufficient(view.census, placement))
 	})
 }
 

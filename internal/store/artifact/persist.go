@@ -43,8 +43,8 @@ func (s *Service) persistReplicas(ctx context.Context, request *pb.PersistReques
 	s.awaitedRequests.Store(request, ctx)
 	defer s.awaitedRequests.Delete(request)
 	// IsDrained sees every request that passes this check. The sender tries again, until its view has the draining too.
-	if self := s.remote.getView().membersByName[s.name]; self != nil && self.isDraining {
-		return nil, status.Errorf(codes.FailedPrecondition, "node %s is draining", s.name)
+	if self := s.remote.getView().membersByName[s.name]; self != nil && self.isDraining || s.isLeaving.Load() {
+		return nil, s.newDrainingError()
 	}
 
 	results := make([]error, len(replicas))
@@ -52,7 +52,7 @@ func (s *Service) persistReplicas(ctx context.Context, request *pb.PersistReques
 	var group errgroup.Group
 	group.SetLimit(persistConcurrency)
 	for index, replica := range replicas {
-		if replica.GetIsHandover() {
+		if replica.GetIsHandover() && !replica.GetIsBackup() {
 			group.Go(func() error {
 				results[index] = s.acceptHandover(ctx, pins[index], replica, request.GetPurpose())
 				return ctx.Err()
@@ -61,7 +61,7 @@ func (s *Service) persistReplicas(ctx context.Context, request *pb.PersistReques
 		}
 		if replica.GetIsBackup() {
 			group.Go(func() error {
-				results[index] = s.acceptBackup(ctx, pins[index], replica)
+				results[index] = s.acceptBackup(ctx, pins[index], replica, request.GetPurpose())
 				return ctx.Err()
 			})
 			continue
@@ -111,7 +111,14 @@ func (s *Service) persistReplicas(ctx context.Context, request *pb.PersistReques
 	if err := ctx.Err(); err != nil {
 		return nil, err // IsDrained may have ignored the request.
 	}
+	if s.isLeaving.Load() {
+		return nil, s.newDrainingError() // The Departure may lack these copies.
+	}
 	return response, nil
+}
+
+func (s *Service) newDrainingError() error {
+	return status.Errorf(codes.FailedPrecondition, "node %s is draining", s.name)
 }
 
 // ensureCopy gives this node a verified and pinned copy, from the inline content if there is any.

@@ -24,6 +24,9 @@ const (
 	pinSynced                      // a replica, which repair maintains
 )
 
+// backupMarker takes the place of the kind in a record that accompanies a pinProduced. The node restores the lost copies of that artifact.
+const backupMarker = pinSynced + 1
+
 // pinRecordSize covers digest, size, group, kind and the CRC-32 of those four.
 const pinRecordSize = len(digest{}) + 8 + 8 + 1 + 4
 
@@ -58,7 +61,7 @@ func decodePinRecords(encoded []byte) []pinRecord {
 		}
 		body, checksum := raw[:pinRecordSize-4], raw[pinRecordSize-4:]
 		kind := pinKind(body[len(body)-1])
-		if crc32.ChecksumIEEE(body) == binary.LittleEndian.Uint32(checksum) && pinFetched <= kind && kind <= pinSynced {
+		if crc32.ChecksumIEEE(body) == binary.LittleEndian.Uint32(checksum) && pinFetched <= kind && kind <= backupMarker {
 			id := contentID{digest(body), int64(binary.LittleEndian.Uint64(body[len(digest{}):]))}
 			group := replicaGroup(binary.LittleEndian.Uint64(body[len(digest{})+8:]))
 			records = append(records, pinRecord{id, group, kind})

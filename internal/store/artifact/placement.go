@@ -91,12 +91,6 @@ func (v *poolView) isCurrent(m *member) bool {
 	return current != nil && !current.isDead() && current.GetIncarnation() == m.GetIncarnation()
 }
 
-// minCopyCount is the number of copies that survives one failure. Nothing is confirmed with fewer, however small the pool is.
-const minCopyCount = 2
-
-// getSyncCount returns the number of copies that a sync waits for.
-func (v *poolView) getSyncCount() int { return max(v.census.GetFailedNodeCount()+1, minCopyCount) }
-
 func countHolders(members []*member) (holders membership.Holders) {
 	for _, m := range members {
 		holders = holders.AddHolder(m.domains)
@@ -104,9 +98,9 @@ func countHolders(members []*member) (holders membership.Holders) {
 	return holders
 }
 
-// isSufficient reports whether there are copyCount of members, which are distinct, and no zone or the spot nodes can take all of them.
-func isSufficient(census membership.Census, members []*member, copyCount int) bool {
-	return len(members) >= copyCount && census.CountAvoidableRisks(countHolders(members)) == 0
+// isSufficient reports whether one of members, which are distinct, survives each failure that a pool with census tolerates.
+func isSufficient(census membership.Census, members []*member) bool {
+	return census.CanSurviveFailures(countHolders(members), len(members))
 }
 
 // selectMember returns the eligible member that ranks first in group, or nil.
@@ -122,7 +116,7 @@ func (v *poolView) selectMember(group replicaGroup, isEligible func(*member) boo
 }
 
 // selectReplicas returns the placement of name: up to replicaCount eligible members. Each after the first removes as many
-// risks as possible, so that the first two suffice for a backup, and is in a further zone if there is one.
+// risks as possible, so that the first two suffice in a small pool, and is in a further zone if there is one.
 func (v *poolView) selectReplicas(name digest, group replicaGroup, isEligible func(*member) bool) []*member {
 	group = v.resolveGroup(name, group)
 	selected := make([]*member, 0, replicaCount)

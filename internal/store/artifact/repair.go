@@ -1,10 +1,12 @@
 package artifact
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,8 +21,9 @@ import (
 const (
 	// repairConcurrency bounds the nodes that one node sends repair requests to at once.
 	repairConcurrency = 16
-	// repairBatchSize bounds the replicas in one repair request.
-	repairBatchSize = 256
+	// repairBatchSize bounds the replicas in one repair request, and repairBatchContentSize the sum of their sizes if there are several.
+	repairBatchSize        = 256
+	repairBatchContentSize = 64 << 20
 	// repairTimeout, plus ten times the expected duration, bounds one repair request.
 	repairTimeout = 10 * time.Second
 	// exclusionDuration is how long placement skips a node whose disk refused a replica.
@@ -53,20 +56,19 @@ type repairer struct {
 
 	// fingerprint covers the eligible nodes at the last examination of all objects.
 	fingerprint uint64
-	wasDraining bool
+	// isSuspended is set while a Departure has the network to itself.
+	isSuspended atomic.Bool
+	// isSendingEvictable is set while evictable copies are handed over, which no round waits for.
+	isSendingEvictable atomic.Bool
 }
 
 // repairReplicas runs one round. Work that fails is left for the next.
 func (r *repairer) repairReplicas(ctx context.Context) {
 	store, view := r.service.store, r.service.remote.getView()
 	self := view.membersByName[r.service.name]
-	if self == nil {
+	if self == nil || r.isSuspended.Load() {
 		return
 	}
-	if self.isDraining && !r.wasDraining {
-		store.verifyProducedCopies(ctx)
-	}
-	r.wasDraining = self.isDraining
 	plan, purpose := r.preparePlan(view, self)
 	fingerprint := view.fingerprint + membership.MixBits(computeFingerprint(plan.excluded...))
 	names := store.takeChanged()
@@ -85,13 +87,37 @@ func (r *repairer) repairReplicas(ctx context.Context) {
 	}
 	pendingRepairs.Set(float64(pendingCount))
 
+	if len(plan.evictableRequests) > 0 && len(plan.requests) == 0 && r.isSendingEvictable.CompareAndSwap(false, true) {
+		go func() {
+			defer r.isSendingEvictable.Store(false)
+			r.markChanged(r.sendAllRequests(ctx, plan.evictableRequests, purpose, nil))
+		}()
+		return
+	}
+	for _, replicas := range plan.evictableRequests {
+		r.markChanged(replicas)
+	}
+	r.markChanged(r.sendAllRequests(ctx, plan.requests, purpose, nil))
+}
+
+func (r *repairer) markChanged(replicas []*pb.ArtifactReplica) {
+	for _, replica := range replicas {
+		r.service.store.markChanged(getContentID(replica).digest)
+	}
+}
+
+// sendAllRequests is sendRequests for each node. It adds those that have not answered to failed, unless that is nil.
+func (r *repairer) sendAllRequests(ctx context.Context, requests replicaRequests, purpose pb.PersistPurpose, failed map[ids.Node]bool) (unconfirmed []*pb.ArtifactReplica) {
+	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(repairConcurrency)
-	for target, replicas := range plan.requests {
+	for target, replicas := range requests {
 		group.Go(func() error {
-			unconfirmed, err := r.sendRequests(ctx, target, replicas, purpose)
-			for _, replica := range unconfirmed {
-				store.markChanged(digest(replica.GetArtifact().GetDigest()))
+			remaining, err := r.sendRequests(ctx, target, replicas, purpose)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if unconfirmed = append(unconfirmed, remaining...); err != nil && failed != nil {
+				failed[target.GetName()] = true
 			}
 			return err
 		})
@@ -99,6 +125,7 @@ func (r *repairer) repairReplicas(ctx context.Context) {
 	if err := group.Wait(); err != nil {
 		slog.Debug("artifact repair is incomplete", "error", err)
 	}
+	return unconfirmed
 }
 
 // preparePlan returns a plan without requests, and the purpose of those that it will have.
@@ -130,13 +157,20 @@ func (r *repairer) excludeDecliningNodes(plan *repairPlan) pb.PersistPurpose {
 	return pb.PersistPurpose_PERSIST_PURPOSE_REQUIRED_REPAIR
 }
 
+// replicaRequests lists the replicas to send to each node.
+type replicaRequests map[*member][]*pb.ArtifactReplica
+
 // repairPlan collects the requests of one round.
 type repairPlan struct {
 	view *poolView
 	self *member
 	// excluded lists nodes that keep the replicas that they have, and get no further ones.
 	excluded []*member
-	requests map[*member][]*pb.ArtifactReplica
+	requests replicaRequests
+	// evictableRequests has the handovers that only ended builds pin, on which no guarantee depends.
+	evictableRequests replicaRequests
+	// lacksPlacement is set if the eligible nodes do not suffice for some artifact that is not evictable.
+	lacksPlacement bool
 	// ended holds the ended builds.
 	ended buildSet
 	// encodeBuilds lets the requests share the encodings of equal sets.
@@ -145,7 +179,7 @@ type repairPlan struct {
 
 func newRepairPlan(view *poolView, self *member) *repairPlan {
 	return &repairPlan{
-		view: view, self: self, requests: map[*member][]*pb.ArtifactReplica{},
+		view: view, self: self, requests: replicaRequests{}, evictableRequests: replicaRequests{},
 		encodeBuilds: memoizeSets(func(builds buildSet) []byte { return []byte(builds.getEncoding()) }),
 	}
 }
@@ -157,7 +191,7 @@ func (plan *repairPlan) isEligible(m *member) bool {
 // excludeIfUnneeded excludes members and returns true if the other eligible nodes suffice for a placement.
 func (plan *repairPlan) excludeIfUnneeded(members []*member) bool {
 	placement := plan.view.selectReplicas(digest{}, 1, func(m *member) bool { return plan.isEligible(m) && !slices.Contains(members, m) })
-	if !isSufficient(plan.view.census, placement, replicaCount) {
+	if len(placement) < replicaCount || !isSufficient(plan.view.census, placement) {
 		return false
 	}
 	plan.excluded = append(plan.excluded, members...)
@@ -182,6 +216,7 @@ func (plan *repairPlan) addObject(name digest, o *object) (isPending bool) {
 		if slices.ContainsFunc(plan.excluded, func(m *member) bool { return !missing[m].isEmpty() }) {
 			placement, missing = plan.findMissing(name, o, p, builds, plan.isEligible)
 		}
+		plan.lacksPlacement = plan.lacksPlacement || !isSufficient(plan.view.census, placement)
 		for target, unconfirmed := range missing {
 			plan.requests[target] = append(plan.requests[target], &pb.ArtifactReplica{
 				Artifact: locationHint{self.GetName(), p.group}.newRef(contentID{name, o.size}),
@@ -208,9 +243,17 @@ func (plan *repairPlan) findMissing(name digest, o *object, p *groupPins, builds
 }
 
 // sendRequests returns the replicas that the next round must examine again. A lost artifact is not
-// among them: it waits until the pool changes.
+// among them: it waits until the pool changes. Synced artifacts go before handovers, and small ones first.
 func (r *repairer) sendRequests(ctx context.Context, target *member, replicas []*pb.ArtifactReplica, purpose pb.PersistPurpose) (unconfirmed []*pb.ArtifactReplica, err error) {
-	for batch := range slices.Chunk(replicas, repairBatchSize) {
+	slices.SortFunc(replicas, func(a, b *pb.ArtifactReplica) int {
+		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), cmp.Compare(a.GetArtifact().GetSize(), b.GetArtifact().GetSize()))
+	})
+	for len(replicas) > 0 {
+		batch := replicas[:countBatchReplicas(replicas)]
+		replicas = replicas[len(batch):]
+		if batch = r.dropDamagedHandovers(ctx, batch); len(batch) == 0 {
+			continue
+		}
 		callContext, cancel := context.WithTimeout(ctx, repairTimeout+10*estimatePersistTime(batch))
 		response, err := r.service.remote.persistOnNode(callContext, target, &pb.PersistRequest{Replicas: batch, Purpose: purpose})
 		hasTimedOut := callContext.Err() != nil || status.Code(err) == codes.DeadlineExceeded
@@ -220,13 +263,12 @@ func (r *repairer) sendRequests(ctx context.Context, target *member, replicas []
 			if hasTimedOut && (target.impairment == pb.ImpairmentKind_IMPAIRMENT_KIND_DISK || target.impairment == pb.ImpairmentKind_IMPAIRMENT_KIND_NETWORK) {
 				r.excluded.addKey(target.GetName())
 			}
-			return append(unconfirmed, replicas...), err
+			return slices.Concat(unconfirmed, batch, replicas), err
 		}
-		replicas = replicas[len(batch):]
 		var refusal *pb.PersistFailure
 		for _, failure := range response.GetFailures() {
 			replica := batch[failure.GetIndex()]
-			id := contentID{digest(replica.GetArtifact().GetDigest()), replica.GetArtifact().GetSize()}
+			id := getContentID(replica)
 			if !failure.GetLost() {
 				refusal = failure
 			} else if r.service.store.findCopy(id) == nil {
@@ -246,4 +288,27 @@ func (r *repairer) sendRequests(ctx context.Context, target *member, replicas []
 		}
 	}
 	return unconfirmed, nil
+}
+
+func getRank(replica *pb.ArtifactReplica) int {
+	if replica.GetIsHandover() {
+		return 1
+	}
+	return 0
+}
+
+// getContentID requires a replica that this node has created.
+func getContentID(replica *pb.ArtifactReplica) contentID {
+	return contentID{digest(replica.GetArtifact().GetDigest()), replica.GetArtifact().GetSize()}
+}
+
+// countBatchReplicas returns how many of the first replicas fit into one request, which is at least 1.
+func countBatchReplicas(replicas []*pb.ArtifactReplica) int {
+	var size int64
+	for index, replica := range replicas {
+		if size += replica.GetArtifact().GetSize(); index == repairBatchSize || index > 0 && size > repairBatchContentSize {
+			return index
+		}
+	}
+	return len(replicas)
 }

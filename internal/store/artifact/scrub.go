@@ -3,7 +3,6 @@ package artifact
 import (
 	"context"
 	"errors"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -50,27 +49,13 @@ func (s *scrubber) scrubCopies(ctx context.Context) {
 		case rand.IntN(len(candidates)) >= scrubStatCount || s.store.isUnchanged(c.id, c.modifiedTime):
 			continue
 		}
-		s.store.verifyCopy(c.id)
+		s.store.verifyCopy(ctx, c.id)
 	}
 }
 
-// verifyProducedCopies discards the damaged copies among those that scrubCopies does not cover.
-func (s *store) verifyProducedCopies(ctx context.Context) {
-	var ids []contentID
-	s.visitObjects(func(name digest, o *object) {
-		if o.copy != nil && o.getBuilds(pinProduced) != o.getBuilds(pinSynced) {
-			ids = append(ids, contentID{name, o.size})
-		}
-	})
-	for _, id := range ids {
-		if ctx.Err() == nil {
-			s.verifyCopy(id)
-		}
-	}
-}
-
-func (s *store) verifyCopy(id contentID) {
-	if err := s.readCopy(id, io.Discard); err != nil && !errors.Is(err, errAbsent) {
+// verifyCopy discards the copy of id if it is damaged.
+func (s *store) verifyCopy(ctx context.Context, id contentID) {
+	if err := s.readCopy(id, writerFunc(func([]byte) error { return ctx.Err() })); err != nil && !errors.Is(err, errAbsent) && ctx.Err() == nil {
 		slog.Error("cannot verify artifact", "digest", id.digest, "error", err)
 	}
 }

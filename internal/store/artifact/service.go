@@ -54,6 +54,7 @@ type Service struct {
 	staged    stagedFiles
 	repairer  *repairer
 	backups   backupTable
+	retained  syncCache
 	reads     *readServer
 	pool      NodePool
 	claims    sync.Map // claimKey -> *claim
@@ -65,6 +66,8 @@ type Service struct {
 	hasSpace func(size int64, keepsReserve bool) bool
 	// admittedSize is the size of the copies that admitCopy is obtaining.
 	admittedSize atomic.Int64
+	// isLeaving is set by BeginDeparture.
+	isLeaving atomic.Bool
 	// hasNewHandover is set until the evictor has examined the copies that draining nodes have handed over.
 	hasNewHandover atomic.Bool
 	// pendingReplicas holds the requests in progress, whose copies have no synced pin yet.
@@ -85,6 +88,9 @@ func NewService(config ServiceConfig) (*Service, error) {
 	s.remote = NewRemote(config.Peers, config.Pool)
 	s.remote.local = s
 	s.repairer = &repairer{service: s}
+	for _, key := range opened.takeLoadedBackups() {
+		s.backups.states.Store(key, backupState{})
+	}
 	pb.RegisterArtifactStoreServiceServer(config.Server.GetRegistrar(), &storeServer{service: s})
 	pb.RegisterStorageUseServiceServer(config.Server.GetRegistrar(), &storageUseServer{store: s.store})
 	s.reads = newReadServer(s)
@@ -214,27 +220,21 @@ func (s *Service) SyncArtifact(ctx context.Context, build ids.Build, ref *pb.Art
 	return s.remote.SyncArtifact(ctx, build, ref)
 }
 
-// RetainArtifact returns once ref survives what a backup survives, and lets repair sync it
-// later. That is at once if this node has fetched it from a live producer that shares no failure domain with it;
-// otherwise RetainArtifact is SyncArtifact. Unlike SyncArtifact, it does not protect against a power loss of both nodes.
+// RetainArtifact returns once ref survives every failure that the pool tolerates, and lets repair sync it later. It is
+// BackUpArtifact if this node has fetched it from its producer, and otherwise SyncArtifact.
 func (s *Service) RetainArtifact(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) error {
 	id, err := parseRef(ref)
 	if err != nil {
 		return err
 	}
-	if s.hasCopyFromProducer(id, ref.GetNode()) && s.store.pinCopy(id, pinKey{build, getHint(ref).group}, pinSynced) == nil {
-		return nil
+	if stored := s.store.findCopy(id); stored != nil && stored.source != nil && stored.source.GetName() == ref.GetNode() && s.remote.getView().isCurrent(stored.source) {
+		key, fingerprint := syncKey{pinKey{build, getHint(ref).group}, id}, s.remote.getView().fingerprint
+		if s.retained.containsKey(key, fingerprint) || s.BackUpArtifact(ctx, build, ref) == nil && s.store.pinCopy(id, key.pin, pinSynced) == nil {
+			s.retained.addKey(key, fingerprint)
+			return nil
+		}
 	}
 	return s.SyncArtifact(ctx, build, ref)
-}
-
-// hasCopyFromProducer reports whether the local copy of id came from the present incarnation of the
-// node producer, which is responsive, stays in the pool and is in another failure domain.
-func (s *Service) hasCopyFromProducer(id contentID, producer ids.Node) bool {
-	stored, view := s.store.findCopy(id), s.remote.getView()
-	self, current := view.membersByName[s.name], view.membersByName[producer]
-	return stored != nil && stored.source != nil && stored.source.GetName() == producer && view.isCurrent(stored.source) &&
-		current.acceptsReplicas() && s.remote.isResponsive(current) && self != nil && self != current && isSufficient(view.census, []*member{self, current}, minCopyCount)
 }
 
 // offerLocalCopy makes this node the source of replica if it has a copy, and inlines small content.

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -38,6 +39,8 @@ type store struct {
 	copySyncs  singleflight.Group // by the address of the storedCopy
 	// refusedSize is the size that a file would have had after the last write for which the disk had no space, until backupMover takes it.
 	refusedSize atomic.Int64
+	// loadedBackups has the backupMarker records that were read at the start, until takeLoadedBackups.
+	loadedBackups []syncKey
 
 	loadMutex    sync.Mutex  // taken before a partition's
 	loadedBuilds []ids.Build // whose logs were read at the start, until fsync has covered them
@@ -86,6 +89,10 @@ func (s *store) loadPins() error {
 		}
 		addBuild := memoizeSets(newBuildSet(build).addBuilds)
 		for _, record := range records {
+			if record.kind == backupMarker {
+				s.loadedBackups = append(s.loadedBackups, syncKey{pinKey{build, record.group}, record.id})
+				continue
+			}
 			pins := s.ensureObjectLocked(record.id).ensurePins(record.group)
 			pins.raisePins(record.kind, addBuild)
 			pins.durable = pins.getBuilds(pinSynced)
@@ -93,6 +100,13 @@ func (s *store) loadPins() error {
 		s.loadedBuilds = append(s.loadedBuilds, build)
 	}
 	return nil
+}
+
+// takeLoadedBackups omits those without a copy, which backupMover may have deleted.
+func (s *store) takeLoadedBackups() []syncKey {
+	keys := slices.DeleteFunc(s.loadedBackups, func(key syncKey) bool { return s.findCopy(key.id) == nil })
+	s.loadedBackups = nil
+	return keys
 }
 
 func (s *store) loadCopies() error {

@@ -84,13 +84,10 @@ func (t *syncTask) countPromising(r *Remote) int {
 
 // getCopyCount returns the number of confirmations that t needs.
 func (t *syncTask) getCopyCount(view *poolView) int {
-	if t.replica.GetIsBackup() {
-		return minCopyCount
-	}
-	return view.getSyncCount()
+	return t.getCensus(view).GetCopyCount()
 }
 
-// getCensus returns the nodes over whose failure domains t must spread. An empty census asks for none.
+// getCensus returns the nodes over whose failure domains t must spread. An empty census asks for any two nodes.
 func (t *syncTask) getCensus(view *poolView) membership.Census {
 	if t.replica.GetIsLastResort() {
 		return membership.Census{}
@@ -100,7 +97,7 @@ func (t *syncTask) getCensus(view *poolView) membership.Census {
 
 // isSufficient reports whether t would be complete if all its attempts in states were confirmed.
 func (t *syncTask) isSufficient(view *poolView, states ...attemptState) bool {
-	return isSufficient(t.getCensus(view), t.listTargets(states...), t.getCopyCount(view))
+	return isSufficient(t.getCensus(view), t.listTargets(states...))
 }
 
 // isSynced first discards the answers of nodes that have since died or restarted.

@@ -196,19 +196,11 @@ func TestRetainLeavesFetchedArtifactToRepair(t *testing.T) {
 	c.waitForReplicas(ref)
 }
 
-func TestRetainSyncsWithoutSecondFailureDomain(t *testing.T) {
+func TestRetainSyncsWithoutACopyFromALiveProducer(t *testing.T) {
 	for name, selectRetainer := range map[string]func(c *testCluster) *testNode{
 		"producer":           func(c *testCluster) *testNode { return c.nodes[0] },
 		"dead producer":      func(c *testCluster) *testNode { c.nodes[0].crashNode(); return c.nodes[1] },
 		"restarted producer": func(c *testCluster) *testNode { c.nodes[0].restartNode(c.t.TempDir()); return c.nodes[1] },
-		"same zone": func(c *testCluster) *testNode {
-			for index, n := range c.nodes {
-				n.updateStatus(func(status *pb.NodeStatus) {
-					status.Record.Labels = map[string]string{"zone": []string{"a", "b"}[index/2]}
-				})
-			}
-			return c.nodes[1]
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 4)

@@ -15,7 +15,7 @@ import (
 // just after Close. They delay the other frames of a mesh link, so they must not block for long.
 type WriterConfig struct {
 	ID ID
-	// Backups are 1 to BackupCount other nodes.
+	// Backups are 1 to BackupCount+1 other nodes.
 	Backups []*pb.Peer
 	// Image is the state before entry 1, or nil for a new shard. It must not be changed later.
 	Image []byte

@@ -122,7 +122,7 @@ func (m *writerMachine) listPrimaries() []*replica {
 	return m.replicas[:GetWriteQuorum(len(m.replicas))]
 }
 
-// isReady reports whether a read quorum, and so a write quorum too, holds the first image or a later one.
+// isReady reports whether both a read quorum and a write quorum hold the first image or a later one.
 func (m *writerMachine) isReady() bool {
 	readyCount := 0
 	for _, r := range m.replicas {
@@ -130,7 +130,7 @@ func (m *writerMachine) isReady() bool {
 			readyCount++
 		}
 	}
-	return readyCount >= GetReadQuorum(len(m.replicas))
+	return readyCount >= max(GetReadQuorum(len(m.replicas)), GetWriteQuorum(len(m.replicas)))
 }
 
 // handleAcknowledgement needs only the backup's name, because no other incarnation answers a write to this one.

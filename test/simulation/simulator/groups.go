@@ -2,10 +2,7 @@ package main
 
 import (
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 )
@@ -57,9 +54,6 @@ func (d *driver) failGroup(planned plannedFault) {
 		if position > 0 {
 			time.Sleep(spread / time.Duration(len(planned.group)-1))
 		}
-		if len(planned.group) == 2 {
-			d.pool.recordPairLosses(planned.group)
-		}
 		faults.Go(func() { d.runFault(planned.kind, planned.group[index], time.Until(endTime)) })
 	}
 	faults.Wait()
@@ -94,36 +88,12 @@ func (d *driver) failZoneDuringAStop(coordinator *member) {
 	d.activeFaults.Wait()
 }
 
-// recordPairLosses notes the artifacts that both nodes of pair have, and no other.
-func (p *pool) recordPairLosses(pair []*member) {
-	for _, path := range requireValue(filepath.Glob(pair[0].getArtifactPath("*"))) {
-		digest := filepath.Base(path)
-		if !slices.ContainsFunc(p.nodes, func(node *member) bool {
-			_, err := os.Stat(node.getArtifactPath(digest))
-			return (err == nil) != slices.Contains(pair, node)
-		}) {
-			p.pairLosses[digest] = true
-		}
-	}
-}
-
-// isPairLoss reports whether buildError is the one failure that the guarantees allow after a group failure: an output had its two
-// copies on two nodes that failed together, and its command has given another digest.
-func (p *pool) isPairLoss(buildError string) bool {
-	for digest := range p.pairLosses {
-		if strings.Contains(buildError, digest[:12]) && strings.Contains(buildError, "exited with code 0 and did not produce the same digest") {
-			return true
-		}
-	}
-	return false
-}
-
 // checkSpread takes the arguments of checkDurability, and the nodes that have the artifact, while all nodes are in service.
 func checkSpread(kind, digest string, holders []*member) {
 	counts["check: spread of copies"]++
 	hasOtherZone := slices.ContainsFunc(holders, func(m *member) bool { return m.zone != holders[0].zone })
 	hasStableNode := slices.ContainsFunc(holders, func(m *member) bool { return !m.isSpot })
-	if !hasOtherZone || !hasStableNode || kind == "sync" && len(holders) < 3 {
+	if !hasOtherZone || !hasStableNode || len(holders) < 3 {
 		reportViolation("P4 not spread", "a thread has observed the %s of %s, which %d nodes have; in two zones: %v, on a node that is no spot node: %v",
 			kind, digest, len(holders), hasOtherZone, hasStableNode)
 	}

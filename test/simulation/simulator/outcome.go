@@ -19,10 +19,6 @@ func (b *build) checkOutcome() {
 	if end.GetState() == pb.BuildState_BUILD_STATE_CANCELLED && (b.hasDeadAgent() || b.isCancelledByAgentTimeout(b.finalStatus)) {
 		return
 	}
-	if b.pool.isPairLoss(end.GetError()) {
-		counts["builds that lost an irreproducible output with two nodes"]++
-		return
-	}
 	if end.GetState() != pb.BuildState_BUILD_STATE_SUCCEEDED {
 		reportViolation("P5 build failed", "%s", end.GetError())
 	}

@@ -117,8 +117,6 @@ type pool struct {
 	isDepartureAlone bool
 	// groupRepairTime is when all members have learned that the nodes of the last group failure, drain or departure are back in service.
 	groupRepairTime time.Time
-	// pairLosses holds the digests of the artifacts whose only copies were on two nodes as those failed together.
-	pairLosses map[string]bool
 }
 
 func (p *pool) listMembers() []*member { return slices.Concat(p.controllers, p.nodes, p.routers) }
@@ -136,7 +134,7 @@ func (p *pool) findMember(name string) *member {
 // startPool creates its files in the working directory, and returns once all members are ready.
 func startPool(clientHost *kernel.Host) *pool {
 	const validity = 365 * 24 * time.Hour
-	p := &pool{pairLosses: map[string]bool{}, clientHost: clientHost, clientProcess: kernel.GetProcess(), agentHost: &member{Host: kernel.NewHost(ids.ClientNode)}}
+	p := &pool{clientHost: clientHost, clientProcess: kernel.GetProcess(), agentHost: &member{Host: kernel.NewHost(ids.ClientNode)}}
 	p.agentHost.process = p.agentHost.NewProcess()
 	authority := requireValue(identity.CreateAuthority("authority"))
 	zoneCount, nodeCount, routerCount := 2, minNodeCount+rand.N(maxNodeCount-minNodeCount+1), 0

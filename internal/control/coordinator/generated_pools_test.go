@@ -1,0 +1,48 @@
+package coordinator
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/net/membership"
+	"allstop/internal/net/membership/membershiptest"
+)
+
+func TestLogsOfGeneratedPoolsSurviveEveryToleratedFailure(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(1500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		pool := newTestPool(4+random.IntN(6), 10)
+		// The shards are placed before their nodes are impaired or drained, and must follow those changes.
+		pool.placeThreads(nil, len(pool.nodes))
+		for _, node := range pool.nodes {
+			membershiptest.DrawStatus(random, node)
+		}
+		groups := membershiptest.ListToleratedFailures(pool.nodes)
+		if len(groups) == 0 {
+			continue
+		}
+		for range 5 {
+			pool.repairShards(false)
+			pool.reportReady()
+		}
+		require.Empty(t, pool.repairShards(false).changed, "seed %d", seed)
+		largestPair := 0
+		for _, group := range groups {
+			if len(group) <= 2 {
+				largestPair = max(largestPair, len(group))
+			}
+			failed := &testPool{planner: newPlanner(10), shards: pool.shards, ready: pool.ready, now: pool.now}
+			for index, node := range pool.nodes {
+				if failed.nodes = append(failed.nodes, node.CloneVT()); slices.Contains(group, index) {
+					failed.nodes[index].Health = healthDead
+				}
+			}
+			require.Empty(t, failed.repairShards(false).unreadableShards, "seed %d, loss of the nodes %v", seed, group)
+		}
+		require.LessOrEqual(t, int(membership.ComputeTolerance(pool.nodes, nil).NodeCount), largestPair, "seed %d", seed)
+	}
+}

@@ -1,0 +1,61 @@
+// Package membershiptest generates pools, and lists the failures that the manual promises they tolerate.
+package membershiptest
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/net/membership"
+)
+
+var zones = []string{"a", "a", "a", "b", "c"}
+
+// DrawStatus gives node random labels, and sometimes an impairment or a drain.
+func DrawStatus(random *rand.Rand, node *pb.NodeStatus) {
+	node.Record.Labels = map[string]string{membership.ZoneLabel: zones[random.IntN(len(zones))], membership.SpotLabel: fmt.Sprint(random.IntN(2) == 0)}
+	switch random.IntN(12) {
+	case 0:
+		node.Record.Draining = true
+	case 1:
+		node.Impairment = &pb.Impairment{Kind: pb.ImpairmentKind_IMPAIRMENT_KIND_DISK}
+	case 2:
+		node.Impairment = &pb.Impairment{Kind: pb.ImpairmentKind_IMPAIRMENT_KIND_LAG}
+	case 3:
+		node.Impairment = &pb.Impairment{Kind: pb.ImpairmentKind_IMPAIRMENT_KIND_MEMORY}
+	}
+}
+
+// ListToleratedFailures returns the indexes of the nodes of each group that docs/guarantees.md lets fail at once. It
+// follows that page instead of the product's rule. Each node must have a zone.
+func ListToleratedFailures(nodes []*pb.NodeStatus) (groups [][]int) {
+	selectNodes := func(isSelected func(*pb.NodeStatus) bool) (indexes []int) {
+		for index, node := range nodes {
+			if isSelected(node) {
+				indexes = append(indexes, index)
+			}
+		}
+		return indexes
+	}
+	inService := selectNodes(func(node *pb.NodeStatus) bool {
+		return node.Health == pb.NodeHealth_NODE_HEALTH_ALIVE && !node.Record.Draining && node.Impairment.GetKind() != pb.ImpairmentKind_IMPAIRMENT_KIND_DISK
+	})
+	for first := range nodes {
+		if len(inService) >= 3 {
+			groups = append(groups, []int{first})
+		}
+		for second := range first {
+			if len(inService) >= 4 {
+				groups = append(groups, []int{second, first})
+			}
+		}
+	}
+	for _, label := range [][2]string{{membership.ZoneLabel, "a"}, {membership.ZoneLabel, "b"}, {membership.ZoneLabel, "c"}, {membership.SpotLabel, "true"}} {
+		group := selectNodes(func(node *pb.NodeStatus) bool { return node.Record.Labels[label[0]] == label[1] })
+		if outside := slices.DeleteFunc(slices.Clone(inService), func(index int) bool { return slices.Contains(group, index) }); len(outside) >= 2 && len(group) > 0 {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}

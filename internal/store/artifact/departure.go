@@ -1,0 +1,85 @@
+package artifact
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+)
+
+// ErrNoSuccessor reports that every other node is out of service, leaves too or does not answer.
+var ErrNoSuccessor = errors.New("no other node in service has answered")
+
+// Departure gives one node that stays a copy of each synced or backed-up artifact of this node, before repair makes the others.
+// That node then restores the missing copies, whatever becomes of this one.
+//
+// A node confirms no copy once its Departure exists, and counts only confirmations that it gets afterwards. Nodes
+// that leave together therefore never count on each other, whatever their views of the pool are.
+type Departure struct {
+	service *Service
+	pending []*pb.ArtifactReplica
+}
+
+// BeginDeparture makes the node refuse all further copies. It suspends repair until the first call of SendCopies has returned.
+func (s *Service) BeginDeparture() *Departure {
+	s.isLeaving.Store(true)
+	s.repairer.isSuspended.Store(true)
+	d, ended := &Departure{service: s}, s.store.selectBuilds(s.pool.HasBuildEnded)
+	encodeBuilds := memoizeSets(func(builds buildSet) []byte { return []byte(builds.getEncoding()) })
+	s.store.visitObjects(func(name digest, o *object) {
+		for _, p := range o.pins {
+			if builds := p.removeReleasedBuilds(p.getBuilds(pinSynced), ended); o.copy != nil && !builds.isEmpty() {
+				ref := locationHint{s.name, p.group}.newRef(contentID{name, o.size})
+				d.pending = append(d.pending, &pb.ArtifactReplica{Artifact: ref, BuildSet: encodeBuilds(builds)})
+			}
+		}
+	})
+	for entry := range s.backups.states.Range {
+		if key := entry.(syncKey); !s.pool.HasBuildEnded(key.pin.build) && s.store.findCopy(key.id) != nil {
+			d.pending = append(d.pending, s.newBackupHandover(key))
+		}
+	}
+	return d
+}
+
+// SendCopies returns nil once nodes that stay have confirmed all copies. After an error, a further call sends the remaining ones.
+func (d *Departure) SendCopies(ctx context.Context) error {
+	s := d.service
+	defer s.repairer.isSuspended.Store(false)
+	failed := map[ids.Node]bool{s.name: true}
+	for len(d.pending) > 0 {
+		if ctx.Err() != nil {
+			return d.describeFailure(context.Cause(ctx))
+		}
+		view := s.remote.getView()
+		plan, purpose := s.repairer.preparePlan(view, view.membersByName[s.name])
+		isCandidate := func(m *member) bool { return m.acceptsReplicas() && !failed[m.GetName()] }
+		isEligible := func(m *member) bool { return isCandidate(m) && plan.isEligible(m) }
+		isPreferred := func(m *member) bool { return isEligible(m) && !m.isImpaired() && s.remote.isResponsive(m) }
+		if view.selectMember(groupByDigest, isCandidate) == nil {
+			return d.describeFailure(ErrNoSuccessor)
+		}
+		if view.selectMember(groupByDigest, isEligible) == nil {
+			return d.describeFailure(errors.New("the other nodes in service have no room"))
+		}
+		targets := map[replicaGroup]*member{}
+		for _, replica := range d.pending {
+			// The node that ranks first is the likeliest to have a copy already.
+			group := view.resolveGroup(getContentID(replica).digest, getHint(replica.GetArtifact()).group)
+			if targets[group] == nil {
+				targets[group] = cmp.Or(view.selectMember(group, isPreferred), view.selectMember(group, isEligible))
+			}
+			plan.requests[targets[group]] = append(plan.requests[targets[group]], replica)
+		}
+		d.pending = s.repairer.sendAllRequests(ctx, plan.requests, purpose, failed)
+	}
+	return nil
+}
+
+func (d *Departure) describeFailure(cause error) error {
+	return fmt.Errorf("this node may have the last copies of %d synced artifacts or outputs of running builds, such as %s: %w",
+		len(d.pending), getContentID(d.pending[0]).digest, cause)
+}

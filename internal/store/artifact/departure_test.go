@@ -1,0 +1,176 @@
+package artifact
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/net/membership/membershiptest"
+)
+
+func (n *testNode) backUpContent(content []byte) *pb.ArtifactRef {
+	ref := n.putContent(content)
+	require.NoError(n.cluster.t, n.BackUpArtifact(n.cluster.ctx, testBuild, ref))
+	return ref
+}
+
+func (c *testCluster) listNodesWithFile(ref *pb.ArtifactRef) []*testNode {
+	statuses := testView{cluster: c}.ListNodes()
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool {
+		return statuses[n.index].Health == pb.NodeHealth_NODE_HEALTH_DEAD || !n.hasIntactFile(ref)
+	})
+}
+
+func (c *testCluster) requireTolerance(refs []*pb.ArtifactRef) {
+	c.t.Helper()
+	for _, ref := range refs {
+		holders := c.listNodesWithFile(ref)
+		for _, group := range membershiptest.ListToleratedFailures(testView{cluster: c}.ListNodes()) {
+			require.True(c.t, slices.ContainsFunc(holders, func(n *testNode) bool { return !slices.Contains(group, n.index) }),
+				"the loss of the nodes %v takes all %d copies of an artifact of %s", group, len(holders), ref.GetNode())
+		}
+	}
+}
+
+// Only the node that is drained runs repair, so only the copies exist that a call has waited for.
+func TestCopiesOfGeneratedPoolsSurviveEveryToleratedFailure(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 1))
+			c := startCluster(t, 6+random.IntN(3))
+			for _, n := range c.nodes {
+				n.updateStatus(func(status *pb.NodeStatus) { membershiptest.DrawStatus(random, status) })
+			}
+			var refs []*pb.ArtifactRef
+			for index, n := range c.nodes {
+				reader, content := c.nodes[(index+1)%len(c.nodes)], fmt.Append(nil, "read", index)
+				read := n.putContent(content)
+				reader.requireContent(read, content)
+				require.NoError(t, reader.RetainArtifact(c.ctx, testBuild, read))
+				refs = append(refs, read, n.syncContent(fmt.Append(nil, "synced", index)), n.backUpContent(fmt.Append(nil, "output", index)))
+			}
+			c.requireTolerance(refs)
+
+			drained := c.nodes[random.IntN(len(c.nodes))]
+			refs = slices.DeleteFunc(refs, func(ref *pb.ArtifactRef) bool { return !drained.hasIntactFile(ref) })
+			drained.startDraining()
+			drained.repairUntilDrained()
+			drained.crashNode()
+			c.requireTolerance(refs)
+		})
+	}
+}
+
+// No view shows the departures, and no repair runs.
+func TestNodesThatLeaveTogetherGiveAwayTheirLastCopies(t *testing.T) {
+	t.Parallel()
+	for name, storeContent := range map[string]func(*testNode, []byte) *pb.ArtifactRef{"synced": (*testNode).syncContent, "output": (*testNode).backUpContent} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 8)
+			ref, unsynced := storeContent(c.nodes[0], []byte("content")), c.nodes[0].putContent([]byte("unsynced"))
+			leaving := c.listNodesWithFile(ref)
+			var departures []*Departure
+			for _, n := range leaving {
+				departures = append(departures, n.BeginDeparture())
+			}
+			for _, departure := range departures {
+				require.NoError(t, departure.SendCopies(c.ctx))
+			}
+			for _, n := range leaving {
+				n.crashNode()
+			}
+			require.NotEmpty(t, c.listNodesWithFile(ref))
+			require.Empty(t, c.listNodesWithFile(unsynced))
+		})
+	}
+}
+
+func TestDepartureReportsALastCopy(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	c.nodes[0].persistLocally([]byte("content"))
+	c.nodes[1].freeSize.Store(0)
+	require.ErrorContains(t, c.nodes[0].BeginDeparture().SendCopies(c.ctx), "last copies of 1 synced")
+	c.nodes[1].crashNode()
+	require.ErrorIs(t, c.nodes[0].BeginDeparture().SendCopies(c.ctx), ErrNoSuccessor)
+}
+
+func TestEvictableCopiesAreHandedOverLast(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	leaving := c.nodes[0]
+	synced, evictable := leaving.persistLocally([]byte("synced")), leaving.putContent([]byte("evictable"))
+	c.ended.Store(ids.Build(testBuild), true)
+	leaving.startDraining()
+	leaving.repairer.repairReplicas(c.ctx)
+	require.Len(t, c.listNodesWithFile(synced), 4)
+	require.Len(t, c.listNodesWithFile(evictable), 1)
+	require.True(t, leaving.CanLeave())
+	require.False(t, leaving.IsDrained())
+	leaving.repairUntilDrained()
+	require.Len(t, c.listNodesWithFile(evictable), 2)
+}
+
+func TestDrainWaitsForRoomOutsideTheSpotNodes(t *testing.T) {
+	t.Parallel()
+	for name, storeContent := range map[string]func(*testNode, []byte) *pb.ArtifactRef{"synced": (*testNode).syncContent, "output": (*testNode).backUpContent} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 6)
+			c.setLabels(nil, nil, nil, spotOnly, spotOnly, spotOnly)
+			for _, n := range c.nodes[1:3] {
+				n.SetSpaceCheck(func(int64, bool) bool { return false })
+				n.freeSize.Store(0)
+			}
+			drained := c.nodes[0]
+			storeContent(drained, []byte("content"))
+			drained.startDraining()
+			for range 6 {
+				drained.repairer.repairReplicas(c.ctx)
+				drained.repairBackups(c.ctx)
+				require.False(t, drained.IsDrained())
+			}
+		})
+	}
+}
+
+func TestHoldersRestoreABackupAfterAllHaveRestarted(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 6)
+	ref := c.nodes[0].backUpContent([]byte("output"))
+	for _, n := range c.listNodesWithFile(ref) {
+		n.restartNode(n.directory)
+	}
+	holders := c.listNodesWithFile(ref)
+	for _, n := range holders[1:] {
+		n.crashNode()
+	}
+	holders[0].repairBackups(c.ctx)
+	require.GreaterOrEqual(t, len(c.listNodesWithFile(ref)), 2)
+	c.requireTolerance([]*pb.ArtifactRef{ref})
+}
+
+func TestThirdCopyMakesRoomForASecond(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	first := c.nodes[0].backUpContent([]byte("first"))
+	for _, n := range c.nodes[1:] {
+		hadFile := n.hasIntactFile(first)
+		n.SetSpaceCheck(func(_ int64, keepsReserve bool) bool { return !keepsReserve && hadFile && !n.hasIntactFile(first) })
+	}
+	second := c.nodes[0].putContent([]byte("second"))
+	require.ErrorIs(t, c.nodes[0].BackUpArtifact(c.ctx, testBuild, second), ErrDisksRefused)
+	for _, n := range c.nodes[1:] {
+		(&backupMover{service: n.Service}).moveBackups(c.ctx)
+	}
+	require.NoError(t, c.nodes[0].BackUpArtifact(c.ctx, testBuild, second))
+	require.GreaterOrEqual(t, len(c.listNodesWithFile(first)), 2)
+}

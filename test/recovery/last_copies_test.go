@@ -1,0 +1,70 @@
+package recovery_test
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
+	"allstop/test/harness/e2e"
+)
+
+func TestReplayFailsWithoutContentThatTheThreadHasRead(t *testing.T) {
+	p := startHandoverPool(t, 4)
+	build := p.submitProgram(`
+def main():
+    output = run_command(["sh", "-c", "head -c 100000 /dev/urandom > output"], outputs = ["output"]).outputs["output"]
+    content = read_artifact(output, check = False)
+    print("read", output.digest, "on", get_node().name, "with", len(content))
+    while run_command(["test", "-e", get_param("release")], check = False).exit_code:
+        sleep_ms(50)
+    return content != None
+`)
+	p.Client.WaitForLog(build, "with 100000")
+	match := regexp.MustCompile(`read (\w+) on (\S+)`).FindStringSubmatch(p.Client.RunAllstop("logs", build).RequireSuccess(t))
+	// Stopped nodes cannot restore a copy while the others are deleted.
+	for _, node := range p.Nodes {
+		node.SendSignal(syscall.SIGSTOP)
+	}
+	for _, node := range p.Nodes {
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "artifacts", "objects", match[1])))
+	}
+	p.GetDaemon(match[2]).KillProcess()
+	for _, node := range p.Nodes {
+		if node.Name != match[2] {
+			node.SendSignal(syscall.SIGCONT)
+		}
+	}
+	e2e.CreateFile(t, p.releasePath)
+	require.Contains(t, p.Client.WaitForBuild(build).Error, "cannot replay a call of read_artifact that had succeeded")
+}
+
+func TestNodeThatCannotGiveAwayItsArtifactsExitsWithAnError(t *testing.T) {
+	p := startHandoverPool(t, 3, "--leave-timeout", "0s")
+	p.requireResult(p.submitProgram("def main():\n    return sync_artifact(write_artifact('content')).size\n"), "7")
+	// A sync has two copies at least.
+	for _, node := range p.Nodes {
+		node.BeginDeparture()
+		if node.WaitForExitCode() == 3 {
+			require.Contains(t, node.ReadLog(), "may have the last copies")
+			return
+		}
+	}
+	t.Fatal("all nodes have exited with another code than 3")
+}
+
+func TestDrainOfALeavingNodeIsAudited(t *testing.T) {
+	p := startHandoverPool(t, 4, "--leave-timeout", "1h")
+	build, node := p.submitWaitingCommand()
+	node.BeginDeparture()
+	p.waitForHandoverPlan()
+	p.Client.RunAllstop("drain", node.Name, "--detach").RequireSuccess(t)
+	require.Regexp(t, `drain\s.*`+node.Name, p.Client.RunAllstop("audit").RequireSuccess(t))
+	e2e.CreateFile(t, p.releasePath)
+	harness.LeavePool(node)
+	p.Client.WaitForBuild(build)
+}
