@@ -179,7 +179,7 @@ func (t *threadRun) printLine(request *pb.Request, call *pb.CallRecord, match sh
 		return err
 	}
 	call.Line = &pb.LogLine{Node: t.build.node.record.Peer.Name, ClockNs: t.build.clock.ReadNs(), Text: request.GetPrint(), Attachment: request.Attachment}
-	call.TextHash = shard.HashLine(call.Site, call.Line.Text)
+	call.TextHash = shard.HashLine(call.Line.Text)
 	if size := t.image.LogSize + uint64(shard.GetLineSize(call.Line)); size > limits.ThreadLogSize && match.Verdict == shard.Fresh {
 		return fmt.Errorf("the thread's log would have %d bytes; the limit is %d", size, limits.ThreadLogSize)
 	}

@@ -99,3 +99,70 @@ def main():
 	require.Equal(t, []string{"compiled_0", "compiled_1", "compiled_2", "compiled_3", "compiled_0"},
 		regexp.MustCompile(`compiled_\d`).FindAllString(cluster.RunAllstop("logs", build).RequireSuccess(t), -1))
 }
+
+func TestRetryWithAnEarlierContinueAsPrintsEachLineOnce(t *testing.T) {
+	require.Equal(t, []string{"line_0", "line_1", "line_2"}, listLinesAfterRetry(t, `
+def compile_from(first_index, attempt):
+    for index in range(first_index, 3):
+        print("line_%d" % index)
+        if attempt == 2:
+            continue_as(compile_from, index + 1, attempt)
+def compile():
+    compile_from(0, count_attempts())
+    fail("transient failure")
+`))
+}
+
+func TestRetryPrintsNoLineAgainFromAnotherCaller(t *testing.T) {
+	require.Equal(t, []string{"line_0", "line_1", "line_2"}, listLinesAfterRetry(t, `
+def print_batch(batch):
+    for text in batch:
+        print(text)
+    batch.clear()
+def compile():
+    attempt, batch = count_attempts(), []
+    for index in range(3):
+        batch.append("line_%d" % index)
+        if attempt == 1:
+            print_batch(batch)
+        else:
+            save_checkpoint()
+    print_batch(batch)
+    if attempt == 1:
+        fail("transient failure")
+`))
+}
+
+func TestRetryPrintsTheLinesOfLaterCheckpoints(t *testing.T) {
+	require.Equal(t, []string{"line_a", "line_slow", "line_slow", "line_b", "line_slow"}, listLinesAfterRetry(t, `
+def compile():
+    attempt = count_attempts()
+    for package in ["a", "b"]:
+        print("line_" + package)
+        for _ in range(3 - attempt):
+            print("line_slow")
+        if attempt == 1:
+            fail("transient failure")
+        save_checkpoint()
+`))
+}
+
+// The messages exceed the size from which the redo steps are spilled.
+func TestRetryReceivesLargeMessagesAfterWaitAnyThread(t *testing.T) {
+	require.Equal(t, []string{"line_received"}, listLinesAfterRetry(t, `
+def send_messages(receiver):
+    for _ in range(6):
+        send_message(receiver, "x" * 1000000)
+def return_none(): return None
+def compile():
+    other = spawn_thread(return_none)
+    spawn_thread(send_messages, get_current_thread())
+    save_checkpoint()
+    wait_any_thread([other])
+    for _ in range(6):
+        receive_message()
+    if count_attempts() == 1:
+        fail("transient failure")
+    print("line_received")
+`))
+}

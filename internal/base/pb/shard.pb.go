@@ -185,7 +185,7 @@ func (x SpillRecord_Log) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SpillRecord_Log.Descriptor instead.
 func (SpillRecord_Log) EnumDescriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{19, 0}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type RegenerateRequest struct {
@@ -758,6 +758,8 @@ type ThreadImage struct {
 	// After a restart: what remains of earlier attempts, if anything, and by site the lines and warnings that the thread has not repeated.
 	Redo    *Redo                    `protobuf:"bytes,11,opt,name=redo" json:"redo,omitempty"`
 	Printed map[uint64]*PrintedLines `protobuf:"bytes,111,rep,name=printed" json:"printed,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The earlier lines and warnings after the last one that the thread has repeated. Absent once it has printed a new one.
+	PrintedSequence *PrintedSequence `protobuf:"bytes,112,opt,name=printed_sequence,json=printedSequence" json:"printed_sequence,omitempty"`
 	// The last point that the thread is known to have reached in this attempt, at which a replay ends. Absent at its entry.
 	Position *ExecutionPoint `protobuf:"bytes,150,opt,name=position" json:"position,omitempty"`
 	// Absent if the thread was computing at position.
@@ -916,6 +918,13 @@ func (x *ThreadImage) GetRedo() *Redo {
 func (x *ThreadImage) GetPrinted() map[uint64]*PrintedLines {
 	if x != nil {
 		return x.Printed
+	}
+	return nil
+}
+
+func (x *ThreadImage) GetPrintedSequence() *PrintedSequence {
+	if x != nil {
+		return x.PrintedSequence
 	}
 	return nil
 }
@@ -1407,10 +1416,8 @@ func (x *Redo) GetMessageCount() uint64 {
 
 // PrintedLines has the HistoryStep.text_hash values of one site.
 type PrintedLines struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Hashes []uint64               `protobuf:"fixed64,1,rep,packed,name=hashes" json:"hashes,omitempty"`
-	// Set if the thread has repeated a line of that site since its checkpoint.
-	IsRepeating   bool `protobuf:"varint,2,opt,name=is_repeating,json=isRepeating" json:"is_repeating,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hashes        []uint64               `protobuf:"fixed64,1,rep,packed,name=hashes" json:"hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1452,7 +1459,62 @@ func (x *PrintedLines) GetHashes() []uint64 {
 	return nil
 }
 
-func (x *PrintedLines) GetIsRepeating() bool {
+// PrintedSequence has the HistoryStep.site and HistoryStep.text_hash of some steps, in their order.
+type PrintedSequence struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Sites  []uint64               `protobuf:"fixed64,1,rep,packed,name=sites" json:"sites,omitempty"`
+	Hashes []uint64               `protobuf:"fixed64,2,rep,packed,name=hashes" json:"hashes,omitempty"`
+	// Set once the attempt has repeated a line.
+	IsRepeating   bool `protobuf:"varint,3,opt,name=is_repeating,json=isRepeating" json:"is_repeating,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrintedSequence) Reset() {
+	*x = PrintedSequence{}
+	mi := &file_allstop_v1_shard_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrintedSequence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrintedSequence) ProtoMessage() {}
+
+func (x *PrintedSequence) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_shard_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrintedSequence.ProtoReflect.Descriptor instead.
+func (*PrintedSequence) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PrintedSequence) GetSites() []uint64 {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+func (x *PrintedSequence) GetHashes() []uint64 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *PrintedSequence) GetIsRepeating() bool {
 	if x != nil {
 		return x.IsRepeating
 	}
@@ -1470,7 +1532,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[13]
+	mi := &file_allstop_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1544,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[13]
+	mi := &file_allstop_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1557,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Channel) GetSequence() uint64 {
@@ -1531,7 +1593,7 @@ type HistoryStep struct {
 
 func (x *HistoryStep) Reset() {
 	*x = HistoryStep{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[14]
+	mi := &file_allstop_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1605,7 @@ func (x *HistoryStep) String() string {
 func (*HistoryStep) ProtoMessage() {}
 
 func (x *HistoryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[14]
+	mi := &file_allstop_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1618,7 @@ func (x *HistoryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryStep.ProtoReflect.Descriptor instead.
 func (*HistoryStep) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HistoryStep) GetOperation() Operation {
@@ -1646,7 +1708,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[15]
+	mi := &file_allstop_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1720,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[15]
+	mi := &file_allstop_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1733,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Record) GetThread() uint32 {
@@ -2079,7 +2141,7 @@ type PublicationRecord struct {
 
 func (x *PublicationRecord) Reset() {
 	*x = PublicationRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[16]
+	mi := &file_allstop_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2153,7 @@ func (x *PublicationRecord) String() string {
 func (*PublicationRecord) ProtoMessage() {}
 
 func (x *PublicationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[16]
+	mi := &file_allstop_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2166,7 @@ func (x *PublicationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublicationRecord.ProtoReflect.Descriptor instead.
 func (*PublicationRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PublicationRecord) GetKeys() []uint64 {
@@ -2142,7 +2204,7 @@ type CallRecord struct {
 
 func (x *CallRecord) Reset() {
 	*x = CallRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[17]
+	mi := &file_allstop_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2216,7 @@ func (x *CallRecord) String() string {
 func (*CallRecord) ProtoMessage() {}
 
 func (x *CallRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[17]
+	mi := &file_allstop_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2229,7 @@ func (x *CallRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRecord.ProtoReflect.Descriptor instead.
 func (*CallRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CallRecord) GetOperation() Operation {
@@ -2261,7 +2323,7 @@ type RedoRecord struct {
 
 func (x *RedoRecord) Reset() {
 	*x = RedoRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[18]
+	mi := &file_allstop_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2335,7 @@ func (x *RedoRecord) String() string {
 func (*RedoRecord) ProtoMessage() {}
 
 func (x *RedoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[18]
+	mi := &file_allstop_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2348,7 @@ func (x *RedoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoRecord.ProtoReflect.Descriptor instead.
 func (*RedoRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RedoRecord) GetStep() *HistoryStep {
@@ -2322,7 +2384,7 @@ type SpillRecord struct {
 
 func (x *SpillRecord) Reset() {
 	*x = SpillRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[19]
+	mi := &file_allstop_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2396,7 @@ func (x *SpillRecord) String() string {
 func (*SpillRecord) ProtoMessage() {}
 
 func (x *SpillRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[19]
+	mi := &file_allstop_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2409,7 @@ func (x *SpillRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpillRecord.ProtoReflect.Descriptor instead.
 func (*SpillRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SpillRecord) GetLog() SpillRecord_Log {
@@ -2375,7 +2437,7 @@ type AcceptRecord struct {
 
 func (x *AcceptRecord) Reset() {
 	*x = AcceptRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[20]
+	mi := &file_allstop_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2449,7 @@ func (x *AcceptRecord) String() string {
 func (*AcceptRecord) ProtoMessage() {}
 
 func (x *AcceptRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[20]
+	mi := &file_allstop_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2462,7 @@ func (x *AcceptRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRecord.ProtoReflect.Descriptor instead.
 func (*AcceptRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AcceptRecord) GetFromShard() uint32 {
@@ -2427,7 +2489,7 @@ type AcknowledgeRecord struct {
 
 func (x *AcknowledgeRecord) Reset() {
 	*x = AcknowledgeRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[21]
+	mi := &file_allstop_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2501,7 @@ func (x *AcknowledgeRecord) String() string {
 func (*AcknowledgeRecord) ProtoMessage() {}
 
 func (x *AcknowledgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[21]
+	mi := &file_allstop_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2514,7 @@ func (x *AcknowledgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRecord.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AcknowledgeRecord) GetToShard() uint32 {
@@ -2477,15 +2539,15 @@ type AttemptRecord struct {
 	Redo *Redo `protobuf:"bytes,4,opt,name=redo" json:"redo,omitempty"`
 	// The messages that return to the front of the mailbox.
 	Returned []*ThreadMessage `protobuf:"bytes,5,rep,name=returned" json:"returned,omitempty"`
-	// By site: the lines and warnings that the truncated steps have printed.
-	Printed       map[uint64]*PrintedLines `protobuf:"bytes,10,rep,name=printed" json:"printed,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The lines and warnings that the truncated steps have printed.
+	Printed       *PrintedSequence `protobuf:"bytes,11,opt,name=printed" json:"printed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AttemptRecord) Reset() {
 	*x = AttemptRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[22]
+	mi := &file_allstop_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2559,7 @@ func (x *AttemptRecord) String() string {
 func (*AttemptRecord) ProtoMessage() {}
 
 func (x *AttemptRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[22]
+	mi := &file_allstop_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2572,7 @@ func (x *AttemptRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptRecord.ProtoReflect.Descriptor instead.
 func (*AttemptRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AttemptRecord) GetUsesRetry() bool {
@@ -2534,7 +2596,7 @@ func (x *AttemptRecord) GetReturned() []*ThreadMessage {
 	return nil
 }
 
-func (x *AttemptRecord) GetPrinted() map[uint64]*PrintedLines {
+func (x *AttemptRecord) GetPrinted() *PrintedSequence {
 	if x != nil {
 		return x.Printed
 	}
@@ -2588,7 +2650,7 @@ type ShardImage struct {
 
 func (x *ShardImage) Reset() {
 	*x = ShardImage{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[23]
+	mi := &file_allstop_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2600,7 +2662,7 @@ func (x *ShardImage) String() string {
 func (*ShardImage) ProtoMessage() {}
 
 func (x *ShardImage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[23]
+	mi := &file_allstop_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2613,7 +2675,7 @@ func (x *ShardImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardImage.ProtoReflect.Descriptor instead.
 func (*ShardImage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{23}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardImage) GetFormatVersion() uint32 {
@@ -2803,7 +2865,7 @@ type LinkImage struct {
 
 func (x *LinkImage) Reset() {
 	*x = LinkImage{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[24]
+	mi := &file_allstop_v1_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +2877,7 @@ func (x *LinkImage) String() string {
 func (*LinkImage) ProtoMessage() {}
 
 func (x *LinkImage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[24]
+	mi := &file_allstop_v1_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +2890,7 @@ func (x *LinkImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkImage.ProtoReflect.Descriptor instead.
 func (*LinkImage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{24}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LinkImage) GetAcknowledged() uint64 {
@@ -2864,7 +2926,7 @@ type LineageOffset struct {
 
 func (x *LineageOffset) Reset() {
 	*x = LineageOffset{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[25]
+	mi := &file_allstop_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2876,7 +2938,7 @@ func (x *LineageOffset) String() string {
 func (*LineageOffset) ProtoMessage() {}
 
 func (x *LineageOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[25]
+	mi := &file_allstop_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +2951,7 @@ func (x *LineageOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageOffset.ProtoReflect.Descriptor instead.
 func (*LineageOffset) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{25}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LineageOffset) GetDigest() []byte {
@@ -2952,7 +3014,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"endClockNs\"8\n" +
 	"\x06Credit\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\rR\breceiver\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xf9\x10\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xc1\x11\n" +
 	"\vThreadImage\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12'\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12-\n" +
@@ -2966,7 +3028,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\ahistory\x18\b \x01(\v2\x15.allstop.v1.TieredLogR\ahistory\x12+\n" +
 	"\x11checkpoint_offset\x18\t \x01(\x04R\x10checkpointOffset\x12$\n" +
 	"\x04redo\x18\v \x01(\v2\x10.allstop.v1.RedoR\x04redo\x12>\n" +
-	"\aprinted\x18o \x03(\v2$.allstop.v1.ThreadImage.PrintedEntryR\aprinted\x127\n" +
+	"\aprinted\x18o \x03(\v2$.allstop.v1.ThreadImage.PrintedEntryR\aprinted\x12F\n" +
+	"\x10printed_sequence\x18p \x01(\v2\x1b.allstop.v1.PrintedSequenceR\x0fprintedSequence\x127\n" +
 	"\bposition\x18\x96\x01 \x01(\v2\x1a.allstop.v1.ExecutionPointR\bposition\x12+\n" +
 	"\x04wait\x18\x97\x01 \x01(\v2\x16.allstop.v1.ThreadWaitR\x04wait\x12L\n" +
 	"\x13checkpoint_position\x18\x98\x01 \x01(\v2\x1a.allstop.v1.ExecutionPointR\x12checkpointPosition\x12\x1f\n" +
@@ -3035,10 +3098,13 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x05steps\x18\x01 \x01(\v2\x15.allstop.v1.TieredLogR\x05steps\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12#\n" +
 	"\reffect_offset\x18\x03 \x01(\x04R\feffectOffset\x12#\n" +
-	"\rmessage_count\x18\x04 \x01(\x04R\fmessageCountJ\x04\b\x14\x10\x17\"I\n" +
+	"\rmessage_count\x18\x04 \x01(\x04R\fmessageCountJ\x04\b\x14\x10\x17\",\n" +
 	"\fPrintedLines\x12\x16\n" +
-	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12!\n" +
-	"\fis_repeating\x18\x02 \x01(\bR\visRepeating\"P\n" +
+	"\x06hashes\x18\x01 \x03(\x06R\x06hashesJ\x04\b\x02\x10\x03\"b\n" +
+	"\x0fPrintedSequence\x12\x14\n" +
+	"\x05sites\x18\x01 \x03(\x06R\x05sites\x12\x16\n" +
+	"\x06hashes\x18\x02 \x03(\x06R\x06hashes\x12!\n" +
+	"\fis_repeating\x18\x03 \x01(\bR\visRepeating\"P\n" +
 	"\aChannel\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12)\n" +
 	"\x10outstanding_size\x18\x02 \x01(\x04R\x0foutstandingSize\"\x86\x02\n" +
@@ -3120,18 +3186,13 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\benvelope\x18\x02 \x01(\v2\x14.allstop.v1.EnvelopeR\benvelope\"J\n" +
 	"\x11AcknowledgeRecord\x12\x19\n" +
 	"\bto_shard\x18\x01 \x01(\rR\atoShard\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xb5\x02\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xd4\x01\n" +
 	"\rAttemptRecord\x12\x1d\n" +
 	"\n" +
 	"uses_retry\x18\x03 \x01(\bR\tusesRetry\x12$\n" +
 	"\x04redo\x18\x04 \x01(\v2\x10.allstop.v1.RedoR\x04redo\x125\n" +
-	"\breturned\x18\x05 \x03(\v2\x19.allstop.v1.ThreadMessageR\breturned\x12@\n" +
-	"\aprinted\x18\n" +
-	" \x03(\v2&.allstop.v1.AttemptRecord.PrintedEntryR\aprinted\x1aT\n" +
-	"\fPrintedEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.allstop.v1.PrintedLinesR\x05value:\x028\x01J\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x06\x10\n" +
-	"\"\x80\f\n" +
+	"\breturned\x18\x05 \x03(\v2\x19.allstop.v1.ThreadMessageR\breturned\x125\n" +
+	"\aprinted\x18\v \x01(\v2\x1b.allstop.v1.PrintedSequenceR\aprintedJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x06\x10\v\"\x80\f\n" +
 	"\n" +
 	"ShardImage\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x121\n" +
@@ -3239,25 +3300,25 @@ var file_allstop_v1_shard_proto_goTypes = []any{
 	(*PassRecord)(nil),        // 12: allstop.v1.PassRecord
 	(*Redo)(nil),              // 13: allstop.v1.Redo
 	(*PrintedLines)(nil),      // 14: allstop.v1.PrintedLines
-	(*Channel)(nil),           // 15: allstop.v1.Channel
-	(*HistoryStep)(nil),       // 16: allstop.v1.HistoryStep
-	(*Record)(nil),            // 17: allstop.v1.Record
-	(*PublicationRecord)(nil), // 18: allstop.v1.PublicationRecord
-	(*CallRecord)(nil),        // 19: allstop.v1.CallRecord
-	(*RedoRecord)(nil),        // 20: allstop.v1.RedoRecord
-	(*SpillRecord)(nil),       // 21: allstop.v1.SpillRecord
-	(*AcceptRecord)(nil),      // 22: allstop.v1.AcceptRecord
-	(*AcknowledgeRecord)(nil), // 23: allstop.v1.AcknowledgeRecord
-	(*AttemptRecord)(nil),     // 24: allstop.v1.AttemptRecord
-	(*ShardImage)(nil),        // 25: allstop.v1.ShardImage
-	(*LinkImage)(nil),         // 26: allstop.v1.LinkImage
-	(*LineageOffset)(nil),     // 27: allstop.v1.LineageOffset
-	nil,                       // 28: allstop.v1.ThreadImage.PrintedEntry
-	nil,                       // 29: allstop.v1.ThreadImage.ChannelsEntry
-	nil,                       // 30: allstop.v1.ThreadImage.UncreditedEntry
-	nil,                       // 31: allstop.v1.ThreadImage.AcceptedSequencesEntry
-	nil,                       // 32: allstop.v1.ThreadImage.RequiredCreditsEntry
-	nil,                       // 33: allstop.v1.AttemptRecord.PrintedEntry
+	(*PrintedSequence)(nil),   // 15: allstop.v1.PrintedSequence
+	(*Channel)(nil),           // 16: allstop.v1.Channel
+	(*HistoryStep)(nil),       // 17: allstop.v1.HistoryStep
+	(*Record)(nil),            // 18: allstop.v1.Record
+	(*PublicationRecord)(nil), // 19: allstop.v1.PublicationRecord
+	(*CallRecord)(nil),        // 20: allstop.v1.CallRecord
+	(*RedoRecord)(nil),        // 21: allstop.v1.RedoRecord
+	(*SpillRecord)(nil),       // 22: allstop.v1.SpillRecord
+	(*AcceptRecord)(nil),      // 23: allstop.v1.AcceptRecord
+	(*AcknowledgeRecord)(nil), // 24: allstop.v1.AcknowledgeRecord
+	(*AttemptRecord)(nil),     // 25: allstop.v1.AttemptRecord
+	(*ShardImage)(nil),        // 26: allstop.v1.ShardImage
+	(*LinkImage)(nil),         // 27: allstop.v1.LinkImage
+	(*LineageOffset)(nil),     // 28: allstop.v1.LineageOffset
+	nil,                       // 29: allstop.v1.ThreadImage.PrintedEntry
+	nil,                       // 30: allstop.v1.ThreadImage.ChannelsEntry
+	nil,                       // 31: allstop.v1.ThreadImage.UncreditedEntry
+	nil,                       // 32: allstop.v1.ThreadImage.AcceptedSequencesEntry
+	nil,                       // 33: allstop.v1.ThreadImage.RequiredCreditsEntry
 	nil,                       // 34: allstop.v1.ShardImage.ForwardsEntry
 	nil,                       // 35: allstop.v1.ShardImage.PassCountsEntry
 	nil,                       // 36: allstop.v1.ShardImage.AnsweredPassCountsEntry
@@ -3296,78 +3357,78 @@ var file_allstop_v1_shard_proto_depIdxs = []int32{
 	44, // 11: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
 	45, // 12: allstop.v1.ThreadImage.history:type_name -> allstop.v1.TieredLog
 	13, // 13: allstop.v1.ThreadImage.redo:type_name -> allstop.v1.Redo
-	28, // 14: allstop.v1.ThreadImage.printed:type_name -> allstop.v1.ThreadImage.PrintedEntry
-	46, // 15: allstop.v1.ThreadImage.position:type_name -> allstop.v1.ExecutionPoint
-	9,  // 16: allstop.v1.ThreadImage.wait:type_name -> allstop.v1.ThreadWait
-	46, // 17: allstop.v1.ThreadImage.checkpoint_position:type_name -> allstop.v1.ExecutionPoint
-	5,  // 18: allstop.v1.ThreadImage.mailbox:type_name -> allstop.v1.ThreadMessage
-	29, // 19: allstop.v1.ThreadImage.channels:type_name -> allstop.v1.ThreadImage.ChannelsEntry
-	30, // 20: allstop.v1.ThreadImage.uncredited:type_name -> allstop.v1.ThreadImage.UncreditedEntry
-	0,  // 21: allstop.v1.ThreadImage.open_client_call:type_name -> allstop.v1.Operation
-	47, // 22: allstop.v1.ThreadImage.unconsumed_hit:type_name -> allstop.v1.Hit
-	11, // 23: allstop.v1.ThreadImage.passes:type_name -> allstop.v1.BreakpointPass
-	48, // 24: allstop.v1.ThreadImage.shown_crashes:type_name -> allstop.v1.NativeCrash
-	31, // 25: allstop.v1.ThreadImage.accepted_sequences:type_name -> allstop.v1.ThreadImage.AcceptedSequencesEntry
-	32, // 26: allstop.v1.ThreadImage.required_credits:type_name -> allstop.v1.ThreadImage.RequiredCreditsEntry
-	49, // 27: allstop.v1.ThreadWait.activity:type_name -> allstop.v1.Activity
-	46, // 28: allstop.v1.PositionRecord.position:type_name -> allstop.v1.ExecutionPoint
-	9,  // 29: allstop.v1.PositionRecord.wait:type_name -> allstop.v1.ThreadWait
-	11, // 30: allstop.v1.PassRecord.pass:type_name -> allstop.v1.BreakpointPass
-	50, // 31: allstop.v1.PassRecord.line:type_name -> allstop.v1.LogLine
-	45, // 32: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
-	0,  // 33: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
-	51, // 34: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
-	52, // 35: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
-	5,  // 36: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
-	19, // 37: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
-	20, // 38: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
-	22, // 39: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
-	23, // 40: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
-	41, // 41: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
-	24, // 42: allstop.v1.Record.attempt:type_name -> allstop.v1.AttemptRecord
-	39, // 43: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
-	8,  // 44: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
-	10, // 45: allstop.v1.Record.trap:type_name -> allstop.v1.PositionRecord
-	10, // 46: allstop.v1.Record.position:type_name -> allstop.v1.PositionRecord
-	21, // 47: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
-	0,  // 48: allstop.v1.Record.client_call:type_name -> allstop.v1.Operation
-	12, // 49: allstop.v1.Record.pass:type_name -> allstop.v1.PassRecord
-	48, // 50: allstop.v1.Record.shown_crash:type_name -> allstop.v1.NativeCrash
-	18, // 51: allstop.v1.Record.publication:type_name -> allstop.v1.PublicationRecord
-	47, // 52: allstop.v1.Record.hit:type_name -> allstop.v1.Hit
-	53, // 53: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
-	54, // 54: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
-	0,  // 55: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
-	51, // 56: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
-	52, // 57: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
-	8,  // 58: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
-	50, // 59: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
-	46, // 60: allstop.v1.CallRecord.position:type_name -> allstop.v1.ExecutionPoint
-	16, // 61: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
-	46, // 62: allstop.v1.RedoRecord.position:type_name -> allstop.v1.ExecutionPoint
-	1,  // 63: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
-	45, // 64: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
-	4,  // 65: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
-	13, // 66: allstop.v1.AttemptRecord.redo:type_name -> allstop.v1.Redo
-	5,  // 67: allstop.v1.AttemptRecord.returned:type_name -> allstop.v1.ThreadMessage
-	33, // 68: allstop.v1.AttemptRecord.printed:type_name -> allstop.v1.AttemptRecord.PrintedEntry
-	8,  // 69: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
-	45, // 70: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
-	41, // 71: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
-	26, // 72: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
-	50, // 73: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
-	54, // 74: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
-	45, // 75: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
-	27, // 76: allstop.v1.ShardImage.lineage_offsets:type_name -> allstop.v1.LineageOffset
-	55, // 77: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
-	34, // 78: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
-	35, // 79: allstop.v1.ShardImage.pass_counts:type_name -> allstop.v1.ShardImage.PassCountsEntry
-	36, // 80: allstop.v1.ShardImage.answered_pass_counts:type_name -> allstop.v1.ShardImage.AnsweredPassCountsEntry
-	37, // 81: allstop.v1.ShardImage.satisfied_pass_counts:type_name -> allstop.v1.ShardImage.SatisfiedPassCountsEntry
-	4,  // 82: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
-	14, // 83: allstop.v1.ThreadImage.PrintedEntry.value:type_name -> allstop.v1.PrintedLines
-	15, // 84: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
-	14, // 85: allstop.v1.AttemptRecord.PrintedEntry.value:type_name -> allstop.v1.PrintedLines
+	29, // 14: allstop.v1.ThreadImage.printed:type_name -> allstop.v1.ThreadImage.PrintedEntry
+	15, // 15: allstop.v1.ThreadImage.printed_sequence:type_name -> allstop.v1.PrintedSequence
+	46, // 16: allstop.v1.ThreadImage.position:type_name -> allstop.v1.ExecutionPoint
+	9,  // 17: allstop.v1.ThreadImage.wait:type_name -> allstop.v1.ThreadWait
+	46, // 18: allstop.v1.ThreadImage.checkpoint_position:type_name -> allstop.v1.ExecutionPoint
+	5,  // 19: allstop.v1.ThreadImage.mailbox:type_name -> allstop.v1.ThreadMessage
+	30, // 20: allstop.v1.ThreadImage.channels:type_name -> allstop.v1.ThreadImage.ChannelsEntry
+	31, // 21: allstop.v1.ThreadImage.uncredited:type_name -> allstop.v1.ThreadImage.UncreditedEntry
+	0,  // 22: allstop.v1.ThreadImage.open_client_call:type_name -> allstop.v1.Operation
+	47, // 23: allstop.v1.ThreadImage.unconsumed_hit:type_name -> allstop.v1.Hit
+	11, // 24: allstop.v1.ThreadImage.passes:type_name -> allstop.v1.BreakpointPass
+	48, // 25: allstop.v1.ThreadImage.shown_crashes:type_name -> allstop.v1.NativeCrash
+	32, // 26: allstop.v1.ThreadImage.accepted_sequences:type_name -> allstop.v1.ThreadImage.AcceptedSequencesEntry
+	33, // 27: allstop.v1.ThreadImage.required_credits:type_name -> allstop.v1.ThreadImage.RequiredCreditsEntry
+	49, // 28: allstop.v1.ThreadWait.activity:type_name -> allstop.v1.Activity
+	46, // 29: allstop.v1.PositionRecord.position:type_name -> allstop.v1.ExecutionPoint
+	9,  // 30: allstop.v1.PositionRecord.wait:type_name -> allstop.v1.ThreadWait
+	11, // 31: allstop.v1.PassRecord.pass:type_name -> allstop.v1.BreakpointPass
+	50, // 32: allstop.v1.PassRecord.line:type_name -> allstop.v1.LogLine
+	45, // 33: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
+	0,  // 34: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
+	51, // 35: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
+	52, // 36: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
+	5,  // 37: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
+	20, // 38: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
+	21, // 39: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
+	23, // 40: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
+	24, // 41: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
+	41, // 42: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
+	25, // 43: allstop.v1.Record.attempt:type_name -> allstop.v1.AttemptRecord
+	39, // 44: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
+	8,  // 45: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
+	10, // 46: allstop.v1.Record.trap:type_name -> allstop.v1.PositionRecord
+	10, // 47: allstop.v1.Record.position:type_name -> allstop.v1.PositionRecord
+	22, // 48: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
+	0,  // 49: allstop.v1.Record.client_call:type_name -> allstop.v1.Operation
+	12, // 50: allstop.v1.Record.pass:type_name -> allstop.v1.PassRecord
+	48, // 51: allstop.v1.Record.shown_crash:type_name -> allstop.v1.NativeCrash
+	19, // 52: allstop.v1.Record.publication:type_name -> allstop.v1.PublicationRecord
+	47, // 53: allstop.v1.Record.hit:type_name -> allstop.v1.Hit
+	53, // 54: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
+	54, // 55: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
+	0,  // 56: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
+	51, // 57: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
+	52, // 58: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
+	8,  // 59: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
+	50, // 60: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
+	46, // 61: allstop.v1.CallRecord.position:type_name -> allstop.v1.ExecutionPoint
+	17, // 62: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
+	46, // 63: allstop.v1.RedoRecord.position:type_name -> allstop.v1.ExecutionPoint
+	1,  // 64: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
+	45, // 65: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
+	4,  // 66: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
+	13, // 67: allstop.v1.AttemptRecord.redo:type_name -> allstop.v1.Redo
+	5,  // 68: allstop.v1.AttemptRecord.returned:type_name -> allstop.v1.ThreadMessage
+	15, // 69: allstop.v1.AttemptRecord.printed:type_name -> allstop.v1.PrintedSequence
+	8,  // 70: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
+	45, // 71: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
+	41, // 72: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
+	27, // 73: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
+	50, // 74: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
+	54, // 75: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
+	45, // 76: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
+	28, // 77: allstop.v1.ShardImage.lineage_offsets:type_name -> allstop.v1.LineageOffset
+	55, // 78: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
+	34, // 79: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
+	35, // 80: allstop.v1.ShardImage.pass_counts:type_name -> allstop.v1.ShardImage.PassCountsEntry
+	36, // 81: allstop.v1.ShardImage.answered_pass_counts:type_name -> allstop.v1.ShardImage.AnsweredPassCountsEntry
+	37, // 82: allstop.v1.ShardImage.satisfied_pass_counts:type_name -> allstop.v1.ShardImage.SatisfiedPassCountsEntry
+	4,  // 83: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
+	14, // 84: allstop.v1.ThreadImage.PrintedEntry.value:type_name -> allstop.v1.PrintedLines
+	16, // 85: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
 	2,  // 86: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
 	38, // 87: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
 	87, // [87:88] is the sub-list for method output_type
@@ -3398,7 +3459,7 @@ func file_allstop_v1_shard_proto_init() {
 		(*Envelope_Credit)(nil),
 		(*Envelope_WatchConfirmation)(nil),
 	}
-	file_allstop_v1_shard_proto_msgTypes[15].OneofWrappers = []any{
+	file_allstop_v1_shard_proto_msgTypes[16].OneofWrappers = []any{
 		(*Record_Call)(nil),
 		(*Record_Redo)(nil),
 		(*Record_Accept)(nil),

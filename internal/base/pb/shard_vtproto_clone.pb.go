@@ -206,6 +206,7 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 	r.History = m.History.CloneVT()
 	r.CheckpointOffset = m.CheckpointOffset
 	r.Redo = m.Redo.CloneVT()
+	r.PrintedSequence = m.PrintedSequence.CloneVT()
 	r.Position = m.Position.CloneVT()
 	r.Wait = m.Wait.CloneVT()
 	r.CheckpointPosition = m.CheckpointPosition.CloneVT()
@@ -366,7 +367,6 @@ func (m *PrintedLines) CloneVT() *PrintedLines {
 		return (*PrintedLines)(nil)
 	}
 	r := new(PrintedLines)
-	r.IsRepeating = m.IsRepeating
 	if rhs := m.Hashes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -380,6 +380,33 @@ func (m *PrintedLines) CloneVT() *PrintedLines {
 }
 
 func (m *PrintedLines) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *PrintedSequence) CloneVT() *PrintedSequence {
+	if m == nil {
+		return (*PrintedSequence)(nil)
+	}
+	r := new(PrintedSequence)
+	r.IsRepeating = m.IsRepeating
+	if rhs := m.Sites; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Sites = tmpContainer
+	}
+	if rhs := m.Hashes; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Hashes = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *PrintedSequence) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -930,6 +957,9 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 			}
 		}
 	}
+	if !this.PrintedSequence.EqualVT(that.PrintedSequence) {
+		return false
+	}
 	if this.IsLastCommandOnClient != that.IsLastCommandOnClient {
 		return false
 	}
@@ -1060,14 +1090,48 @@ func (this *PrintedLines) EqualVT(that *PrintedLines) bool {
 			return false
 		}
 	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *PrintedLines) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*PrintedLines)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *PrintedSequence) EqualVT(that *PrintedSequence) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Sites) != len(that.Sites) {
+		return false
+	}
+	for i, vx := range this.Sites {
+		vy := that.Sites[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.Hashes) != len(that.Hashes) {
+		return false
+	}
+	for i, vx := range this.Hashes {
+		vy := that.Hashes[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.IsRepeating != that.IsRepeating {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *PrintedLines) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*PrintedLines)
+func (this *PrintedSequence) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*PrintedSequence)
 	if !ok {
 		return false
 	}

@@ -134,5 +134,5 @@ func (s *state) appendLine(thread *pb.ThreadImage, line *pb.LogLine) {
 func (s *state) setCheckpoint(thread *pb.ThreadImage, call *pb.CallRecord) {
 	s.deleteLineage(call.SyncedDigests...)
 	thread.CheckpointOffset, thread.CheckpointPosition = GetHistorySize(thread), call.Position
-	discardPrintedHashes(thread)
+	thread.Printed = nil
 }

@@ -125,7 +125,7 @@ func (m *Matcher) MatchCall(call Call) (Match, error) {
 	request := call.Request
 	switch operation := GetOperation(request); {
 	case operation == pb.Operation_OPERATION_PRINT:
-		if len(m.thread.Printed) > 0 && IsLineRepeated(m.thread, call.Site, HashLine(call.Site, request.GetPrint())) {
+		if m.thread.Attempt > 1 && IsLineRepeated(m.thread, call.Site, HashLine(request.GetPrint())) {
 			return Match{Verdict: Repeat}, nil
 		}
 		return Match{}, nil
@@ -184,7 +184,8 @@ func (m *Matcher) findNextOrderedStep() error {
 		switch {
 		case err != nil:
 			return err
-		case isOrderedStep(step):
+		// After the last effect, the steps only hold spilled messages, and no call repeats a wait_any_thread among them.
+		case isOrderedStep(step) && (offset < redo.EffectOffset || step.Message != nil):
 			m.next = &pb.RedoRecord{Step: step, NextOffset: nextOffset}
 			slices.SortFunc(m.inputs, func(a, b inputEntry) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.offset, b.offset)) })
 			return m.skipToLastOrderedStep()

@@ -1,57 +1,76 @@
 package shard
 
 import (
-	"encoding/binary"
 	"hash/fnv"
-	"maps"
 	"slices"
 
 	"allstop/internal/base/pb"
 )
 
-// A line or warning repeats one of an earlier attempt if it has the same checkpoint, site and text, and the same
-// occurrence among those. ThreadImage.printed is the multiset of those that the present attempt has not repeated.
-// An attempt may save a checkpoint between two lines of one site that an earlier one printed without it.
-// That checkpoint then divides the earlier lines too, so the rest of them belong to it.
+// A line or warning repeats one of an earlier attempt in two cases:
+//
+//   - It has the same checkpoint, site and text, and the same occurrence among those. ThreadImage.printed is the
+//     multiset of those that the present attempt has not repeated.
+//   - The attempt has printed nothing new so far, and the text follows in the earlier lines, which ThreadImage.printed_sequence has.
+//     The log then has all lines of the attempt in their order, whatever its call stacks and checkpoints are.
 
-// HashLine returns the HistoryStep.text_hash of a line or warning.
-func HashLine(site uint64, text []byte) uint64 {
+// HashLine returns the HistoryStep.text_hash of a line.
+func HashLine(text []byte) uint64 {
 	hasher := fnv.New64a()
-	hasher.Write(binary.LittleEndian.AppendUint64(nil, site))
 	hasher.Write(text)
 	return hasher.Sum64()
 }
 
+// HashWarning is HashLine for a warning, which no line repeats.
+func HashWarning(text []byte) uint64 { return ^HashLine(text) }
+
 // IsLineRepeated reports whether an earlier attempt of thread has emitted the line or warning with hash at site.
 func IsLineRepeated(thread *pb.ThreadImage, site, hash uint64) bool {
-	return slices.Contains(thread.Printed[site].GetHashes(), hash)
+	return slices.Contains(thread.Printed[site].GetHashes(), hash) || findInSequence(thread, site, hash) >= 0
 }
 
-// addPrintedHashes returns printed, which may be nil, with hashes added to site.
-func addPrintedHashes(printed map[uint64]*pb.PrintedLines, site uint64, hashes ...uint64) map[uint64]*pb.PrintedLines {
-	if printed == nil {
-		printed = map[uint64]*pb.PrintedLines{}
+// findInSequence returns the index in the thread's printed_sequence of the line that a line with hash at site repeats, or -1.
+func findInSequence(thread *pb.ThreadImage, site, hash uint64) int {
+	sequence := thread.PrintedSequence
+	hasSiteMatch := slices.Contains(thread.Printed[site].GetHashes(), hash)
+	for index, earlierHash := range sequence.GetHashes() {
+		// An attempt whose first line has the site of an earlier one, but a later checkpoint, is in a later iteration of a loop.
+		if isSameSite := sequence.Sites[index] == site; earlierHash == hash && (isSameSite == hasSiteMatch || isSameSite && sequence.IsRepeating) {
+			return index
+		}
 	}
-	printed[site] = &pb.PrintedLines{Hashes: append(printed[site].GetHashes(), hashes...)}
-	return printed
+	return -1
 }
 
-// removePrintedHash removes one occurrence of the line or warning of call from thread.Printed, and reports whether there was one.
+// addPrintedLines makes the lines of the steps that a new attempt truncates the first of those that it may repeat.
+func addPrintedLines(thread *pb.ThreadImage, truncated *pb.PrintedSequence) {
+	for index, site := range truncated.GetSites() {
+		if thread.Printed == nil {
+			thread.Printed = map[uint64]*pb.PrintedLines{}
+		}
+		thread.Printed[site] = &pb.PrintedLines{Hashes: append(thread.Printed[site].GetHashes(), truncated.Hashes[index])}
+	}
+	remaining := thread.PrintedSequence
+	thread.PrintedSequence = &pb.PrintedSequence{
+		Sites: slices.Concat(truncated.GetSites(), remaining.GetSites()), Hashes: slices.Concat(truncated.GetHashes(), remaining.GetHashes()),
+	}
+}
+
+// removePrintedHash takes the line or warning of call from those that thread may repeat, and reports whether it was among them.
 func removePrintedHash(thread *pb.ThreadImage, call *pb.CallRecord) bool {
-	lines := thread.Printed[call.Site]
+	site, sequenceIndex := call.Site, findInSequence(thread, call.Site, call.TextHash)
+	if sequence := thread.PrintedSequence; sequenceIndex >= 0 {
+		site = sequence.Sites[sequenceIndex]
+		sequence.Sites, sequence.Hashes, sequence.IsRepeating = sequence.Sites[sequenceIndex+1:], sequence.Hashes[sequenceIndex+1:], true
+	}
+	lines := thread.Printed[site]
 	index := slices.Index(lines.GetHashes(), call.TextHash)
 	if index >= 0 {
 		// The order of the hashes does not matter, and an attempt usually matches the first.
 		lines.Hashes[index] = lines.Hashes[0]
-		lines.Hashes, lines.IsRepeating = lines.Hashes[1:], true
+		lines.Hashes = lines.Hashes[1:]
+	} else if sequenceIndex < 0 {
+		thread.PrintedSequence = nil
 	}
-	return index >= 0
-}
-
-// discardPrintedHashes drops the lines that do not belong to the checkpoint that thread has just saved.
-func discardPrintedHashes(thread *pb.ThreadImage) {
-	maps.DeleteFunc(thread.Printed, func(_ uint64, lines *pb.PrintedLines) bool { return !lines.IsRepeating })
-	for _, lines := range thread.Printed {
-		lines.IsRepeating = false
-	}
+	return index >= 0 || sequenceIndex >= 0
 }

@@ -13,11 +13,11 @@ import (
 
 // PlanAttempt returns the record that takes thread back to its checkpoint.
 func PlanAttempt(thread *pb.ThreadImage, store tieredlog.Store) (*pb.AttemptRecord, error) {
-	attempt, earlier := &pb.AttemptRecord{}, thread.Redo
+	attempt, earlier := &pb.AttemptRecord{Printed: &pb.PrintedSequence{}}, thread.Redo
 	redo := &pb.Redo{Steps: &pb.TieredLog{}}
 	err := VisitSteps(thread.History, thread.CheckpointOffset, store, func(step *pb.HistoryStep, _ uint64) error {
-		if step.TextHash != 0 {
-			attempt.Printed = addPrintedHashes(attempt.Printed, step.Site, step.TextHash)
+		if printed := attempt.Printed; step.TextHash != 0 {
+			printed.Sites, printed.Hashes = append(printed.Sites, step.Site), append(printed.Hashes, step.TextHash)
 		}
 		if hasPendingEffects(thread) {
 			return nil
@@ -103,9 +103,7 @@ func (s *state) beginAttempt(thread *pb.ThreadImage, attempt *pb.AttemptRecord) 
 	thread.History = tieredlog.TruncateLog(thread.History, thread.CheckpointOffset)
 	thread.Redo = attempt.Redo
 	s.countThreadLogs(thread, 1)
-	for site, lines := range attempt.Printed {
-		thread.Printed = addPrintedHashes(thread.Printed, site, lines.Hashes...)
-	}
+	addPrintedLines(thread, attempt.Printed)
 	thread.Mailbox = slices.Concat(attempt.Returned, thread.Mailbox)
 	resetPosition(thread, thread.CheckpointPosition)
 	thread.HasHitSinceCommand, thread.WaitStartNs, thread.OpenClientCall = false, nil, pb.Operation_OPERATION_UNSPECIFIED

@@ -188,7 +188,7 @@ func (i *instance) runThread(thread *pb.ThreadImage) {
 	case *pb.Request_Print:
 		// ClockNs carries the line's offset in its thread's log, by which the checks find gaps and reordering.
 		call.Line = &pb.LogLine{Text: kind.Print, ClockNs: int64(thread.LogSize)}
-		call.TextHash = HashLine(call.Site, kind.Print)
+		call.TextHash = HashLine(kind.Print)
 	}
 	i.applyEffects(i.shard.RecordCall(ids.Thread(id), call))
 }

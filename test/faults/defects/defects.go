@@ -57,7 +57,7 @@ var All = []Defect{
 	},
 	{
 		Promise: "P5", Name: "restart-repeats-log-lines", Path: "internal/threads/shard/restart.go",
-		Original:    "thread.Printed = addPrintedHashes(thread.Printed, site, lines.Hashes...)",
-		Replacement: "_, _ = site, lines",
+		Original:    "addPrintedLines(thread, attempt.Printed)",
+		Replacement: "",
 	},
 }
