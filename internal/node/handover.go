@@ -48,7 +48,9 @@ type handover struct {
 	commandClockNs   int64
 	commandClockTime time.Time
 	isParking        bool
-	frozen           *pb.FrozenShard
+	// parkTime is when isParking last changed.
+	parkTime time.Time
+	frozen   *pb.FrozenShard
 	// waiters have a command that is to run on the successor.
 	waiters scheduler.WaitList
 }
@@ -99,7 +101,21 @@ func (b *build) applyHold(host *shardHost) {
 	if host.isRunning {
 		host.applyEffects(host.shard.SetOpen(host.isOpen()))
 	}
+	if !host.handover.holdsThreads() {
+		host.setCommandsSuspended(false)
+	}
 	b.scheduler.RetryDeferredTasks()
+}
+
+// setCommandsSuspended reports whether no command of the shard has a running process.
+func (h *shardHost) setCommandsSuspended(isSuspended bool) (areFrozen bool) {
+	areFrozen = true
+	for _, t := range h.threads {
+		if command := t.job.GetCommand(); command != nil {
+			areFrozen = command.SetSuspended(isSuspended) && areFrozen
+		}
+	}
+	return areFrozen
 }
 
 // withdrawJob takes the thread's command out of the queue for CPU slots if the successor is to run it.
@@ -166,11 +182,15 @@ func (b *build) tryFreeze(host *shardHost) {
 		return
 	}
 	if isParking := host.isActive && !b.awaitsCommands(host); isParking != h.isParking {
-		h.isParking = isParking
+		h.isParking, h.parkTime = isParking, time.Now()
 		b.applyHold(host)
 	}
 	// A step or a hit of which the coordinator has yet to hear would be lost with the node's membership.
 	if !h.isParking || b.gate.GetPhase() == gate.Stepping || b.participant.HasHitsOutsideStop() {
+		return
+	}
+	// A frozen shard cannot log a crash, so its commands must not run on. One that waits for a broken disk never freezes.
+	if b.commands.GetBreakpoints().StopsAtFailures() && !host.setCommandsSuspended(true) && time.Since(h.parkTime) < frozenCommandTimeout {
 		return
 	}
 	for _, t := range host.threads {

@@ -17,8 +17,18 @@ func (a *Agent) applyDirective(s sender, directive *pb.Directive) {
 	receiveTime := time.Now()
 	a.gate.adoptStream(s.sendFrame)
 	status, pendingStop := a.gate.applyDirective(a.ctx, s.term, directive, a.calls.findCommand(ids.Thread(directive.Step.GetThread())))
-	if status != nil {
-		s.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_GateStatus{GateStatus: status}})
+	frame := &pb.NodeFrame{Kind: &pb.NodeFrame_GateStatus{GateStatus: status}}
+	if confirmed := a.config.Commands.GetBreakpointConfirmation(); status != nil && directive.Breakpoints != nil && confirmed != nil {
+		// The status confirms the breakpoints.
+		go func() {
+			select {
+			case <-confirmed:
+				s.sendFrame(frame)
+			case <-s.ctx.Done():
+			}
+		}()
+	} else if status != nil {
+		s.sendFrame(frame)
 	}
 	if pendingStop != nil {
 		go a.confirmStop(s, pendingStop, receiveTime)

@@ -7,6 +7,35 @@ import (
 	"allstop/internal/exec/breakpoints"
 )
 
+// breakpointChange tracks the commands that can still pass the group's breakpoints. Runner.mutex guards it.
+type breakpointChange struct {
+	// Both fields are nil if there is no such command. confirmed closes when the last one leaves unconfirmed.
+	unconfirmed map[*Command]struct{}
+	confirmed   chan struct{}
+}
+
+func (b *breakpointChange) addCommand(command *Command) {
+	if b.confirmed == nil {
+		b.unconfirmed, b.confirmed = map[*Command]struct{}{}, make(chan struct{})
+	}
+	b.unconfirmed[command] = struct{}{}
+}
+
+// confirmCommand takes a command that has ended, or that gets the breakpoints before it runs again.
+func (b *breakpointChange) confirmCommand(command *Command) {
+	if delete(b.unconfirmed, command); b.confirmed != nil && len(b.unconfirmed) == 0 {
+		close(b.confirmed)
+		*b = breakpointChange{}
+	}
+}
+
+// GetBreakpointConfirmation returns a channel that closes once no process can pass the breakpoints of SetBreakpoints, or nil if none can now.
+func (g *Group) GetBreakpointConfirmation() <-chan struct{} {
+	g.runner.mutex.Lock()
+	defer g.runner.mutex.Unlock()
+	return g.breakpointChange.confirmed
+}
+
 // SetBreakpoints applies the native breakpoints of set to the present and future commands that have a Process.HandleHit. A
 // frozen command has them before it runs again. handleStatus runs in its own goroutine. SetBreakpoints never blocks.
 func (g *Group) SetBreakpoints(set *pb.BreakpointSet, handleStatus func(*pb.BreakpointStatus)) {
@@ -21,6 +50,9 @@ func (g *Group) SetBreakpoints(set *pb.BreakpointSet, handleStatus func(*pb.Brea
 	for command := range g.running {
 		if hasChanged && command.process.breakpoints != nil || hasFilterChanged && command.process.reports.isRequested() {
 			command.breakpointsChanged.NotifyReceiver()
+		}
+		if hasChanged && command.process.breakpoints != nil && !command.isFrozenLocked() {
+			g.breakpointChange.addCommand(command)
 		}
 	}
 }
@@ -40,9 +72,20 @@ func (c *Command) freezeForBreakpoints(tree processTree) (exit Exit, hasExited b
 
 // applyChangedBreakpoints precedes the thaw of a tree whose freeze was confirmed.
 func (c *Command) applyChangedBreakpoints(tree processTree) {
+	if c.takeBreakpointChange() {
+		tree.applyBreakpoints(c.getStep())
+	}
+}
+
+// takeBreakpointChange holds the mutex, so that the confirmation covers exactly the changes whose notification it takes.
+func (c *Command) takeBreakpointChange() (hasChanged bool) {
+	c.group.runner.mutex.Lock()
+	defer c.group.runner.mutex.Unlock()
+	c.group.breakpointChange.confirmCommand(c)
 	select {
 	case <-c.breakpointsChanged:
-		tree.applyBreakpoints(c.getStep())
+		return true
 	default:
+		return false
 	}
 }

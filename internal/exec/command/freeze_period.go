@@ -3,7 +3,7 @@ package command
 import "context"
 
 // freezePeriod is one freeze of a command's processes. It lasts while the command has any cause to be frozen: the freeze
-// of its group, or a yield. No process therefore runs when one cause follows another. Runner.mutex guards it.
+// of its group, a yield or a suspension. No process therefore runs when one cause follows another. Runner.mutex guards it.
 type freezePeriod struct {
 	thaw context.CancelFunc
 	// isConfirmed is set once the kernel has confirmed the freeze.
@@ -13,7 +13,27 @@ type freezePeriod struct {
 // mustFreezeLocked is false for a yielded command in which a debugger steps, which therefore runs beyond the node's capacity.
 func (c *Command) mustFreezeLocked() bool {
 	g := c.group
-	return g.freeze != nil && g.freeze.exempt != c || c.yield.isYielded && g.stepping.command != c
+	_, isSuspended := g.suspended[c]
+	return g.freeze != nil && g.freeze.exempt != c || (c.yield.isYielded || isSuspended) && g.stepping.command != c
+}
+
+func (c *Command) isFrozenLocked() bool { return c.freeze != nil && c.freeze.isConfirmed }
+
+// SetSuspended freezes the command alone, or ends that freeze, after which it counts as having yielded. It never blocks.
+// isFrozen reports whether no process of the command runs now.
+func (c *Command) SetSuspended(isSuspended bool) (isFrozen bool) {
+	g := c.group
+	g.runner.mutex.Lock()
+	defer g.runner.mutex.Unlock()
+	_, isRunning := g.running[c]
+	if _, wasSuspended := g.suspended[c]; isSuspended && isRunning {
+		g.suspended[c] = struct{}{}
+	} else if wasSuspended {
+		delete(g.suspended, c)
+		c.yield.hasYielded = true
+	}
+	c.updateFreezeLocked()
+	return !isRunning || c.isFrozenLocked()
 }
 
 // updateFreezeLocked must follow each change of what mustFreezeLocked reads.

@@ -23,9 +23,12 @@ type Group struct {
 	// running holds the commands that may have a process.
 	running map[*Command]struct{}
 	// freeze is nil unless the group is frozen.
-	freeze   *freezeRequest
-	stepping steppingCommand
-	closed   bool
+	freeze           *freezeRequest
+	stepping         steppingCommand
+	breakpointChange breakpointChange
+	// suspended holds the commands of SetSuspended.
+	suspended map[*Command]struct{}
+	closed    bool
 	// survivors collects Exit.Survivors of the commands.
 	survivors []string
 }
@@ -44,7 +47,7 @@ type freezeRequest struct {
 
 // NewGroup returns an empty group. name appears in logs and errors.
 func (r *Runner) NewGroup(name string) *Group {
-	group := &Group{runner: r, name: name, commands: map[*Command]struct{}{}, running: map[*Command]struct{}{}}
+	group := &Group{runner: r, name: name, commands: map[*Command]struct{}{}, running: map[*Command]struct{}{}, suspended: map[*Command]struct{}{}}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	group.closed = r.closed
@@ -237,8 +240,12 @@ func (g *Group) admitCommand(ctx context.Context, command *Command) error {
 	}
 }
 
-// confirmFreezeLocked records that command has no running process under the present freeze, if there is one.
+// confirmFreezeLocked records that command has no running process, for the present freeze and change of breakpoints, if any.
 func (g *Group) confirmFreezeLocked(command *Command) {
+	g.breakpointChange.confirmCommand(command)
+	if wakeup.IsClosed(command.done) {
+		delete(g.suspended, command)
+	}
 	request := g.freeze
 	if request == nil {
 		return

@@ -77,6 +77,8 @@ type Host interface {
 type Freezer interface {
 	FreezeCommands() (confirmed <-chan struct{})
 	ThawCommands()
+	// GetBreakpointConfirmation returns a channel that closes once no command can pass the breakpoints, or nil if none can now.
+	GetBreakpointConfirmation() <-chan struct{}
 }
 
 // Config holds the dependencies of a Gate.

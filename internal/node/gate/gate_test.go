@@ -23,6 +23,7 @@ type fixture struct {
 	// confirmation belongs to the last freeze.
 	confirmation               chan struct{}
 	hasHeldOutput              bool
+	breakpointConfirmation     chan struct{}
 	hasThreads                 bool
 	hasUncommittedHits         bool
 	reportCount                int
@@ -47,6 +48,8 @@ func (f *fixture) HasThreads() bool                         { return f.hasThread
 func (f *fixture) CanReport() bool                          { return !f.hasHeldOutput }
 func (f *fixture) DescribeState(*pb.Report)                 {}
 func (f *fixture) ThawCommands()                            {}
+
+func (f *fixture) GetBreakpointConfirmation() <-chan struct{} { return f.breakpointConfirmation }
 
 func (f *fixture) GetDelayError() time.Duration { return f.delayError }
 
@@ -143,6 +146,18 @@ func TestReportWaitsForTheCommitOfHitsUntilItsDeadline(t *testing.T) {
 			require.Equal(t, 1, f.reportCount)
 		})
 	}
+}
+
+func TestBreakpointsAreConfirmedOnlyOnceTheCommandsHaveThem(t *testing.T) {
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		f.lastStatus, f.breakpointConfirmation = nil, make(chan struct{})
+		f.gate.ApplyDirective(1, &pb.Directive{Sequence: 2, Mode: pb.Mode_MODE_RUN, Breakpoints: &pb.BreakpointSet{}}, false, time.Now())
+		f.passTime(time.Hour)
+		require.Nil(t, f.lastStatus)
+		close(f.breakpointConfirmation)
+		f.passTime(0)
+		require.EqualValues(t, 2, f.lastStatus.GetSequence())
+	})
 }
 
 func TestLateFreezeGivesOnePartialAndOneCompleteReport(t *testing.T) {

@@ -80,12 +80,33 @@ func (g *Gate) ApplyDirective(term ids.Term, directive *pb.Directive, hostsStep 
 		}
 	}
 	if effects.GateStatus != nil && g.needsAcknowledgement(directive) {
-		effects.GateStatus.ClockNs = g.config.Clock.ReadNs()
-		g.config.SendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_GateStatus{GateStatus: effects.GateStatus}})
+		g.acknowledgeDirective(directive, effects.GateStatus)
 	}
 	g.sendStopRequest(effects.StopRequest)
 	g.sendStepBlocked(effects.StepBlocked)
 	g.AdvanceStop()
+}
+
+// acknowledgeDirective sends status once the running commands have the breakpoints of directive, since it confirms those.
+func (g *Gate) acknowledgeDirective(directive *pb.Directive, status *pb.GateStatus) {
+	term := g.config.Participant.GetTerm()
+	sendStatus := func() {
+		if status.ClockNs = g.config.Clock.ReadNs(); term == g.config.Participant.GetTerm() {
+			g.config.SendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_GateStatus{GateStatus: status}})
+		}
+	}
+	confirmed := g.config.Freezer.GetBreakpointConfirmation()
+	if directive.Breakpoints == nil || confirmed == nil {
+		sendStatus()
+		return
+	}
+	go func() {
+		select {
+		case <-confirmed:
+			g.config.RunLocked(sendStatus)
+		case <-g.ctx.Done():
+		}
+	}()
 }
 
 // needsAcknowledgement is false for a directive to stop, which the report acknowledges, and for a plain directive to run,

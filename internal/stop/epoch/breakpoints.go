@@ -30,23 +30,26 @@ func (c *Coordinator) ReplaceBreakpoints(breakpoints *pb.BreakpointSet, now time
 	c.directMembers(c.selectMembers((*member).mayRun), now)
 }
 
-// mayMissBreakpoints reports whether the node's threads can run without the present breakpoints.
-func (m *member) mayMissBreakpoints() bool {
-	return !m.isClient() && (m.mayRun() && !m.hasBreakpoints || m.unprobed && m.mode == pb.Mode_MODE_PROBE)
+// mayMissBreakpoints reports whether the member's threads or commands can run without the present breakpoints.
+func (c *Coordinator) mayMissBreakpoints(m *member) bool {
+	if m.isClient() && !slices.ContainsFunc(c.breakpoints.Breakpoints, (*pb.Breakpoint).GetIsNative) {
+		return false
+	}
+	return m.mayRun() && !m.hasBreakpoints || m.unprobed && m.mode == pb.Mode_MODE_PROBE
 }
 
 // AreBreakpointsApplied reports whether every node will honour the present breakpoints, except those that
 // are not worth a wait: the silent ones, and those that AnnounceMissingBreakpoints has named.
 func (c *Coordinator) AreBreakpointsApplied() bool {
 	return c.phase != PhaseProbing && !slices.ContainsFunc(c.members, func(m *member) bool {
-		return m.isAlive() && !m.isAnnouncedSlow && m.mayMissBreakpoints()
+		return m.isAlive() && !m.isAnnouncedSlow && c.mayMissBreakpoints(m)
 	})
 }
 
 // AnnounceMissingBreakpoints tells the sessions which nodes can run without the present breakpoints.
 // Another notice follows when all of them have confirmed.
 func (c *Coordinator) AnnounceMissingBreakpoints() {
-	unannounced := c.selectMembers(func(m *member) bool { return m.mayMissBreakpoints() && !m.isAnnouncedSlow })
+	unannounced := c.selectMembers(func(m *member) bool { return c.mayMissBreakpoints(m) && !m.isAnnouncedSlow })
 	for _, m := range unannounced {
 		m.isAnnouncedSlow = true
 	}
