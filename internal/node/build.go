@@ -69,9 +69,10 @@ type build struct {
 
 	commands *command.Group
 	executor *executor.Executor
-	// crashedThreads is as in pb.NodeDump.
-	crashedThreads []*pb.ThreadRecording
-	segments       segmentStore
+	// crashedThreads and omittedCrashCount are as in pb.NodeDump.
+	crashedThreads    []*pb.ThreadRecording
+	omittedCrashCount uint32
+	segments          segmentStore
 	// writePermits is a semaphore for write_artifact.
 	writePermits *semaphore.Weighted
 	threadCount  atomic.Int64

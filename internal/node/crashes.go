@@ -71,7 +71,12 @@ func (t *thread) newCrashRecording(command *pb.RecordedCommand) *pb.ThreadRecord
 // keepFirstCrash must follow the end of the thread. It lets debuggers find the first evidence, unless the thread has failed with a command.
 func (t *thread) keepFirstCrash(recording *pb.ThreadRecording) {
 	b := t.build
-	if t.crashes.first == nil || recording.Error != "" && recording.Command != nil || len(b.crashedThreads) == limits.CutFailureCount {
+	if t.crashes.first == nil || recording.Error != "" && recording.Command != nil {
+		return
+	}
+	if len(b.crashedThreads) == limits.CutFailureCount {
+		// The coordinator counts the threads that have failed.
+		b.omittedCrashCount += uint32(toCount(recording.Error == ""))
 		return
 	}
 	if b.crashedThreads, b.link.hasCrashedThreads = append(b.crashedThreads, t.crashes.first), true; t.crashes.firstJob != nil {

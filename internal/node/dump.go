@@ -139,6 +139,7 @@ func (b *build) sendGateFrame(frame *pb.NodeFrame) {
 		}
 		dump := b.newNodeDump(0)
 		dump.Report, dump.Messages, dump.CrashedThreads = frame.GetReport(), list.Messages, b.crashedThreads
+		dump.OmittedCrashCount = b.omittedCrashCount
 		b.storeNodeDump(dump, maxInlineCutSize, sendPart)
 	})
 }

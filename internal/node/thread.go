@@ -170,6 +170,9 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 			t.archivedMessages = nil
 		}
 	}
+	if !exit.Continued && t.move == nil {
+		t.waitForSpill()
+	}
 	switch {
 	case t.storedState == stateClosed:
 		return nil

@@ -154,6 +154,22 @@ func (t *thread) waitUntil(activity pb.Activity, awaited condition) error {
 // passGate is waitUntil without a condition.
 func (t *thread) passGate(activity pb.Activity) error { return t.waitUntil(activity, condition{}) }
 
+// waitForSpill precedes the end of a thread, which adds its recording to the shard's archive. A cancellation does not interrupt it.
+func (t *thread) waitForSpill() {
+	for hasParked := false; t.storedState != stateClosed; hasParked = true {
+		switch {
+		case t.host.shard.IsAwaitingSpill():
+			t.beginWait(t.host.shard.IsOutboxFull())
+			t.host.congestionWaiters.AddTask(t.task)
+		case hasParked && !t.mayRun():
+			t.task.DeferWakeup()
+		default:
+			return
+		}
+		t.parkGoroutine()
+	}
+}
+
 func (t *thread) interruptExecution() {
 	err := t.memoryError
 	if t.memoryError = nil; err != nil && !t.isInterrupted() {

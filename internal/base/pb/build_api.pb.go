@@ -784,6 +784,7 @@ type DebugEvent struct {
 	//	*DebugEvent_Ended
 	//	*DebugEvent_BreakpointStatus
 	//	*DebugEvent_HitLocals
+	//	*DebugEvent_OmitsLines
 	Kind isDebugEvent_Kind `protobuf_oneof:"kind"`
 	// In the first event of a stream: for each shard, the sequence of the last log line that precedes the stream.
 	LineCounts    map[uint32]uint64 `protobuf:"bytes,7,rep,name=line_counts,json=lineCounts" json:"line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -891,6 +892,15 @@ func (x *DebugEvent) GetHitLocals() *HitLocals {
 	return nil
 }
 
+func (x *DebugEvent) GetOmitsLines() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*DebugEvent_OmitsLines); ok {
+			return x.OmitsLines
+		}
+	}
+	return false
+}
+
 func (x *DebugEvent) GetLineCounts() map[uint32]uint64 {
 	if x != nil {
 		return x.LineCounts
@@ -934,6 +944,11 @@ type DebugEvent_HitLocals struct {
 	HitLocals *HitLocals `protobuf:"bytes,80,opt,name=hit_locals,json=hitLocals,oneof"`
 }
 
+type DebugEvent_OmitsLines struct {
+	// Stands for log lines that did not fit the queue of the session. It reads them with WatchBuild.
+	OmitsLines bool `protobuf:"varint,81,opt,name=omits_lines,json=omitsLines,oneof"`
+}
+
 func (*DebugEvent_Stopped) isDebugEvent_Kind() {}
 
 func (*DebugEvent_Running) isDebugEvent_Kind() {}
@@ -947,6 +962,8 @@ func (*DebugEvent_Ended) isDebugEvent_Kind() {}
 func (*DebugEvent_BreakpointStatus) isDebugEvent_Kind() {}
 
 func (*DebugEvent_HitLocals) isDebugEvent_Kind() {}
+
+func (*DebugEvent_OmitsLines) isDebugEvent_Kind() {}
 
 // HitLocals is what QueryThread answers for the locals of the innermost frame of an epoch's focus thread.
 // It follows the epoch's snapshot, and is omitted if that query fails.
@@ -1560,7 +1577,7 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\rDetachRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x12!\n" +
-	"\fstay_stopped\x18\x03 \x01(\bR\vstayStopped\"\xee\x03\n" +
+	"\fstay_stopped\x18\x03 \x01(\bR\vstayStopped\"\x91\x04\n" +
 	"\n" +
 	"DebugEvent\x120\n" +
 	"\astopped\x18\x01 \x01(\v2\x14.allstop.v1.SnapshotH\x00R\astopped\x12\x1a\n" +
@@ -1570,7 +1587,9 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\x05ended\x18\x06 \x01(\v2\x17.allstop.v1.BuildStatusH\x00R\x05ended\x12K\n" +
 	"\x11breakpoint_status\x18\x1e \x01(\v2\x1c.allstop.v1.BreakpointStatusH\x00R\x10breakpointStatus\x126\n" +
 	"\n" +
-	"hit_locals\x18P \x01(\v2\x15.allstop.v1.HitLocalsH\x00R\thitLocals\x12G\n" +
+	"hit_locals\x18P \x01(\v2\x15.allstop.v1.HitLocalsH\x00R\thitLocals\x12!\n" +
+	"\vomits_lines\x18Q \x01(\bH\x00R\n" +
+	"omitsLines\x12G\n" +
 	"\vline_counts\x18\a \x03(\v2&.allstop.v1.DebugEvent.LineCountsEntryR\n" +
 	"lineCounts\x1a=\n" +
 	"\x0fLineCountsEntry\x12\x10\n" +
@@ -1768,6 +1787,7 @@ func file_allstop_v1_build_api_proto_init() {
 		(*DebugEvent_Ended)(nil),
 		(*DebugEvent_BreakpointStatus)(nil),
 		(*DebugEvent_HitLocals)(nil),
+		(*DebugEvent_OmitsLines)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

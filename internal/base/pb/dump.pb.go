@@ -107,8 +107,10 @@ type NodeDump struct {
 	// Only in a FailureCut: the threads that have ended without the failure of an earlier command that had crashed or timed out. Each
 	// is recorded in that command, with an error.
 	CrashedThreads []*ThreadRecording `protobuf:"bytes,40,rep,name=crashed_threads,json=crashedThreads" json:"crashed_threads,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of such threads beyond the limit of that list, other than failed ones.
+	OmittedCrashCount uint32 `protobuf:"varint,41,opt,name=omitted_crash_count,json=omittedCrashCount" json:"omitted_crash_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeDump) Reset() {
@@ -190,6 +192,13 @@ func (x *NodeDump) GetCrashedThreads() []*ThreadRecording {
 	return nil
 }
 
+func (x *NodeDump) GetOmittedCrashCount() uint32 {
+	if x != nil {
+		return x.OmittedCrashCount
+	}
+	return 0
+}
+
 // FailureCut is the state of a failed build just before its threads were cancelled.
 type FailureCut struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -202,8 +211,10 @@ type FailureCut struct {
 	FailedThreads []uint32 `protobuf:"varint,5,rep,packed,name=failed_threads,json=failedThreads" json:"failed_threads,omitempty"`
 	// For a failed thread whose node is lost with its recording: the start of its error, and its info if the coordinator has it.
 	FailureSummaries map[uint32]*ThreadRecording `protobuf:"bytes,6,rep,name=failure_summaries,json=failureSummaries" json:"failure_summaries,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The number of failed threads beyond failed_threads.
+	OmittedFailureCount uint32 `protobuf:"varint,7,opt,name=omitted_failure_count,json=omittedFailureCount" json:"omitted_failure_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *FailureCut) Reset() {
@@ -276,6 +287,13 @@ func (x *FailureCut) GetFailureSummaries() map[uint32]*ThreadRecording {
 		return x.FailureSummaries
 	}
 	return nil
+}
+
+func (x *FailureCut) GetOmittedFailureCount() uint32 {
+	if x != nil {
+		return x.OmittedFailureCount
+	}
+	return 0
 }
 
 type CutNode struct {
@@ -506,7 +524,7 @@ const file_allstop_v1_dump_proto_rawDesc = "" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x16\n" +
-	"\x06thread\x18\x04 \x01(\rR\x06thread\"\x8f\x04\n" +
+	"\x06thread\x18\x04 \x01(\rR\x06thread\"\xbf\x04\n" +
 	"\bNodeDump\x125\n" +
 	"\athreads\x18\x01 \x03(\v2\x1b.allstop.v1.ThreadRecordingR\athreads\x128\n" +
 	"\barchives\x18\x02 \x03(\v2\x1c.allstop.v1.RecordingArchiveR\barchives\x12*\n" +
@@ -514,10 +532,11 @@ const file_allstop_v1_dump_proto_rawDesc = "" +
 	"\bmessages\x18\x04 \x03(\v2\x1a.allstop.v1.PendingMessageR\bmessages\x125\n" +
 	"\bcommands\x18\x05 \x03(\v2\x19.allstop.v1.NativeCommandR\bcommands\x12Q\n" +
 	"\x0fclient_commands\x18\x14 \x03(\v2(.allstop.v1.NodeDump.ClientCommandsEntryR\x0eclientCommands\x12D\n" +
-	"\x0fcrashed_threads\x18( \x03(\v2\x1b.allstop.v1.ThreadRecordingR\x0ecrashedThreads\x1a^\n" +
+	"\x0fcrashed_threads\x18( \x03(\v2\x1b.allstop.v1.ThreadRecordingR\x0ecrashedThreads\x12.\n" +
+	"\x13omitted_crash_count\x18) \x01(\rR\x11omittedCrashCount\x1a^\n" +
 	"\x13ClientCommandsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.allstop.v1.RecordedCommandR\x05value:\x028\x01\"\x9f\x03\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.allstop.v1.RecordedCommandR\x05value:\x028\x01\"\xd3\x03\n" +
 	"\n" +
 	"FailureCut\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12-\n" +
@@ -525,7 +544,8 @@ const file_allstop_v1_dump_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x03(\v2\x13.allstop.v1.CutNodeR\x05nodes\x12,\n" +
 	"\x06shards\x18\x04 \x03(\v2\x14.allstop.v1.CutShardR\x06shards\x12%\n" +
 	"\x0efailed_threads\x18\x05 \x03(\rR\rfailedThreads\x12Y\n" +
-	"\x11failure_summaries\x18\x06 \x03(\v2,.allstop.v1.FailureCut.FailureSummariesEntryR\x10failureSummaries\x1a`\n" +
+	"\x11failure_summaries\x18\x06 \x03(\v2,.allstop.v1.FailureCut.FailureSummariesEntryR\x10failureSummaries\x122\n" +
+	"\x15omitted_failure_count\x18\a \x01(\rR\x13omittedFailureCount\x1a`\n" +
 	"\x15FailureSummariesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.allstop.v1.ThreadRecordingR\x05value:\x028\x01\"c\n" +

@@ -48,6 +48,11 @@ func (m *FailureCut) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OmittedFailureCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OmittedFailureCount))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.FailureSummaries) > 0 {
 		for k := range m.FailureSummaries {
 			v := m.FailureSummaries[k]
@@ -282,6 +287,9 @@ func (m *FailureCut) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + l
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.OmittedFailureCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OmittedFailureCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -670,6 +678,25 @@ func (m *FailureCut) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FailureSummaries[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedFailureCount", wireType)
+			}
+			m.OmittedFailureCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OmittedFailureCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -59,6 +59,8 @@ type Snapshot struct {
 	NodeRunDigest []byte `protobuf:"bytes,60,opt,name=node_run_digest,json=nodeRunDigest" json:"node_run_digest,omitempty"`
 	// The nodes whose threads may be missing, because they have not told a new coordinator of them yet.
 	UnlistedNodes []ids.Node `protobuf:"bytes,40,rep,name=unlisted_nodes,json=unlistedNodes" json:"unlisted_nodes,omitempty"`
+	// Only in the cut of an ended build: the number of threads that have failed, and are not listed.
+	OmittedFailureCount uint32 `protobuf:"varint,61,opt,name=omitted_failure_count,json=omittedFailureCount" json:"omitted_failure_count,omitempty"`
 	// Only in a stream of DebugService: the next message continues this snapshot, and is to be merged into it.
 	HasNextPage   bool `protobuf:"varint,50,opt,name=has_next_page,json=hasNextPage" json:"has_next_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -226,6 +228,13 @@ func (x *Snapshot) GetUnlistedNodes() []ids.Node {
 		return x.UnlistedNodes
 	}
 	return nil
+}
+
+func (x *Snapshot) GetOmittedFailureCount() uint32 {
+	if x != nil {
+		return x.OmittedFailureCount
+	}
+	return 0
 }
 
 func (x *Snapshot) GetHasNextPage() bool {
@@ -607,7 +616,7 @@ var File_allstop_v1_snapshot_proto protoreflect.FileDescriptor
 const file_allstop_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"\x19allstop/v1/snapshot.proto\x12\n" +
-	"allstop.v1\x1a\x16allstop/v1/epoch.proto\"\xd6\x05\n" +
+	"allstop.v1\x1a\x16allstop/v1/epoch.proto\"\x8a\x06\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -630,7 +639,8 @@ const file_allstop_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"run_digest\x18\x11 \x01(\fR\trunDigest\x12&\n" +
 	"\x0fnode_run_digest\x18< \x01(\fR\rnodeRunDigest\x12%\n" +
-	"\x0eunlisted_nodes\x18( \x03(\tR\runlistedNodes\x12\"\n" +
+	"\x0eunlisted_nodes\x18( \x03(\tR\runlistedNodes\x122\n" +
+	"\x15omitted_failure_count\x18= \x01(\rR\x13omittedFailureCount\x12\"\n" +
 	"\rhas_next_page\x182 \x01(\bR\vhasNextPage\"\xaf\x03\n" +
 	"\x0eSnapshotThread\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12\x12\n" +

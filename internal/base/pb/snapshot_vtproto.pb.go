@@ -49,6 +49,13 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OmittedFailureCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OmittedFailureCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.NodeRunDigest) > 0 {
 		i -= len(m.NodeRunDigest)
 		copy(dAtA[i:], m.NodeRunDigest)
@@ -658,6 +665,9 @@ func (m *Snapshot) SizeVT() (n int) {
 	l = len(m.NodeRunDigest)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OmittedFailureCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OmittedFailureCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1359,6 +1369,25 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 				m.NodeRunDigest = []byte{}
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedFailureCount", wireType)
+			}
+			m.OmittedFailureCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OmittedFailureCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

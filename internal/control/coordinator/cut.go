@@ -67,6 +67,11 @@ func (c *Coordinator) waitForCutParts(ctx context.Context, timeout time.Duration
 func (c *Coordinator) describeCut(nodes nodeIndex) *pb.FailureCut {
 	cut := &pb.FailureCut{FormatVersion: snapshot.FailureCutVersion, Program: c.record.Program, FailedThreads: c.rankFailedThreads()}
 	cut.FailureSummaries = c.summarizeFailures(cut.FailedThreads)
+	for thread := range c.termination.failures.failed {
+		if cut.FailureSummaries[uint32(thread)] == nil {
+			cut.OmittedFailureCount++
+		}
+	}
 	indexes := map[ids.Node]uint32{}
 	for _, record := range c.listShardsForCut() {
 		owner := record.Current.GetOwner()

@@ -379,6 +379,8 @@ func describeEvent(event *pb.DebugEvent) string {
 			return fmt.Sprint("logpoint ", string(first.Text), ", lines to ", kind.Logs.Lines[len(kind.Logs.Lines)-1].Sequence)
 		}
 		return fmt.Sprint("lines to ", kind.Logs.Lines[len(kind.Logs.Lines)-1].Sequence)
+	case *pb.DebugEvent_OmitsLines:
+		return "omitted lines"
 	case *pb.DebugEvent_Ended:
 		return "ended"
 	}

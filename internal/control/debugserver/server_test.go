@@ -297,7 +297,7 @@ func TestSessionThatDoesNotReadDelaysNoOtherSession(t *testing.T) {
 		require.Equal(t, []string{"summary 1.1", "stopped 1.1"}, fast.readEvents())
 		events := slow.readEvents()
 		require.Less(t, len(events), 20)
-		require.Contains(t, events[1], "reads too slowly")
+		require.Equal(t, "omitted lines", events[1])
 		require.Equal(t, "stopped 1.1", events[len(events)-1])
 	})
 }

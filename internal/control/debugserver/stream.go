@@ -3,11 +3,13 @@ package debugserver
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/base/wakeup"
 	"allstop/internal/control/eventloop"
@@ -76,7 +78,8 @@ func (s *Server) broadcastEvent(event *pb.DebugEvent) {
 	}
 }
 
-// enqueueEvent never waits. At the limit it replaces the queue with a notice and the present state.
+// enqueueEvent never waits. At the limit it drops the queued log lines, which the session then reads from the log.
+// If other events fill the queue, it replaces those with a notice and the present state.
 func (s *Server) enqueueEvent(session *session, event *pb.DebugEvent) {
 	stream := session.stream
 	if stream == nil || stream.finished {
@@ -84,15 +87,41 @@ func (s *Server) enqueueEvent(session *session, event *pb.DebugEvent) {
 	}
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
+	if stream.size > maxQueueSize && slices.ContainsFunc(stream.events, hasLoggedLines) {
+		stream.omitLinesLocked()
+	}
 	if stream.size <= maxQueueSize || event.GetEnded() != nil {
 		stream.pushEventLocked(event)
 		return
 	}
 	queueOverflowCounter.Inc()
 	notice := newNotice("This debugger reads too slowly: %d events were dropped at the limit of %d MiB.", len(stream.events)+1, maxQueueSize>>20)
+	kept := slices.DeleteFunc(append(stream.events, event), func(event *pb.DebugEvent) bool { return event.GetLogs() == nil && !event.GetOmitsLines() })
 	stream.events, stream.size = nil, 0
-	stream.pushEventLocked(notice)
-	stream.pushEventLocked(s.describeState())
+	for _, event := range append(kept, notice, s.describeState()) {
+		stream.pushEventLocked(event)
+	}
+	stream.omitLinesLocked()
+}
+
+// hasLoggedLines is false for the message of a logpoint on the client, which is in no log.
+func hasLoggedLines(event *pb.DebugEvent) bool {
+	lines := event.GetLogs().GetLines()
+	return len(lines) > 0 && ids.Shard(lines[0].Shard) != ids.ClientShard
+}
+
+// omitLinesLocked replaces the queued events that have lines of the log with one marker, at the position of the first.
+func (e *eventStream) omitLinesLocked() {
+	events, hasMarker := e.events, false
+	e.events, e.size = nil, 0
+	for _, event := range events {
+		if !hasLoggedLines(event) && !event.GetOmitsLines() {
+			e.pushEventLocked(event)
+		} else if !hasMarker {
+			e.pushEventLocked(&pb.DebugEvent{Kind: &pb.DebugEvent_OmitsLines{OmitsLines: true}})
+			hasMarker = true
+		}
+	}
 }
 
 func (s *Server) releaseStreams() {

@@ -219,7 +219,7 @@ func (a *adapter) writeStopped(allThreadsStopped bool) {
 		body.Description = a.stop.FormatLabel()
 	}
 	body.Text, _, _ = strings.Cut(hit.GetText(), "\n")
-	for _, breakpoint := range a.session.ListHitBreakpoints(a.stop, hit) {
+	for _, breakpoint := range a.session.ListThreadBreakpoints(a.stop, hit.GetThread()) {
 		body.HitBreakpointIDs = append(body.HitBreakpointIDs, breakpoint.Id)
 		if breakpoint.Function != "" && body.Reason == "breakpoint" {
 			body.Reason = "function breakpoint"

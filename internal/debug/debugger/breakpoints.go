@@ -123,6 +123,18 @@ func (s *Session) ListHitBreakpoints(stop *Stop, hit *pb.Hit) []*pb.Breakpoint {
 	return matches
 }
 
+// ListThreadBreakpoints is ListHitBreakpoints for all hits of thread. It lists each breakpoint once.
+func (s *Session) ListThreadBreakpoints(stop *Stop, thread uint32) (matches []*pb.Breakpoint) {
+	for _, hit := range stop.ListHits(thread) {
+		for _, breakpoint := range s.ListHitBreakpoints(stop, hit) {
+			if !slices.Contains(matches, breakpoint) {
+				matches = append(matches, breakpoint)
+			}
+		}
+	}
+	return matches
+}
+
 func (s *Stop) isAtBreakpoint(threadID uint32, breakpoint *pb.Breakpoint) bool {
 	thread, err := s.GetThread(threadID)
 	if err != nil || breakpoint.LogMessage != "" {

@@ -221,7 +221,13 @@ func (e *eventStream) receiveEvents(ctx context.Context, connection grpc.ClientC
 		e.attached <- nil
 		e.handleEvent(event)
 	}
-	if err = readStream(stream, e.handleEvent); e.hasEnded {
+	err = readStream(stream, func(event *pb.DebugEvent) {
+		if event.GetOmitsLines() {
+			e.recoverLines(ctx)
+		}
+		e.handleEvent(event)
+	})
+	if e.hasEnded {
 		return nil
 	}
 	if err == nil {
@@ -291,7 +297,7 @@ func (e *eventStream) repeatResume(ctx context.Context, resume *resumeRequest, s
 	return status.Code(err) == codes.FailedPrecondition || err == nil && present.Epoch != snapshot.Epoch
 }
 
-// recoverLines fetches the log lines that were published while the session had no connection, with the messages of its logpoints.
+// recoverLines fetches the log lines that were published while the session had no connection or a full queue, with the messages of its logpoints.
 func (e *eventStream) recoverLines(ctx context.Context) {
 	request := &pb.WatchBuildRequest{Build: e.session.GetBuild(), Logs: true, ReceivedLineCounts: maps.Clone(e.lineCounts), LogpointIds: e.session.listLogpointIDs()}
 	request.IncludesHeldLines = true

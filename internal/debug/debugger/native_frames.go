@@ -108,17 +108,25 @@ func (s *Stop) ListNativeFrames(ctx context.Context, thread *Thread, others ...*
 }
 
 // joinStacks orders the stacks of command like one chain of calls: children above their parents, and the main thread of a
-// process below its other threads. Threads of one process with equal stacks appear once. A thread that has hit precedes all.
+// process below its other threads. Threads of one process with equal stacks appear once. The threads that have hit precede all.
 func (s *Stop) joinStacks(ctx context.Context, command *pb.NativeCommand) (frames []NativeFrame) {
-	processes, hitThread := applyNativeHit(backtrace.ListInnermostFirst(command.Processes), s.GetHit(command.Thread).GetNative())
+	processes, hits := backtrace.ListInnermostFirst(command.Processes), s.ListHits(command.Thread)
+	// hitRanks is 1 for the native thread of the first hit, and 2 for the others.
+	hitRanks := map[uint32]int{}
+	for index, hit := range slices.Backward(hits) {
+		var hitThread *pb.NativeThread
+		if processes, hitThread = applyNativeHit(processes, hit.Native); hitThread != nil {
+			hitRanks[hitThread.Tid] = 1 + min(index, 1)
+		}
+	}
 	for _, process := range processes {
 		threads := process.Threads
-		if process.Signal == "" && len(threads) > 0 && threads[0] != hitThread {
+		if process.Signal == "" && len(threads) > 0 && hitRanks[threads[0].Tid] == 0 {
 			threads = append(slices.Clone(threads[1:]), threads[0])
 		}
 		isCrashed := func(thread *pb.NativeThread) bool { return process.Signal != "" && thread == threads[0] }
 		for _, group := range groupBy(threads, func(thread *pb.NativeThread) string {
-			return fmt.Sprint(isCrashed(thread), thread == hitThread, getStackKey(thread))
+			return fmt.Sprint(isCrashed(thread), hitRanks[thread.Tid], getStackKey(thread))
 		}) {
 			for index, frame := range group[0].Frames {
 				converted := newNativeFrame(frame)
@@ -133,6 +141,8 @@ func (s *Stop) joinStacks(ctx context.Context, command *pb.NativeCommand) (frame
 			label += joinSample(group, sampleSize, func(thread *pb.NativeThread) string { return fmt.Sprint(thread.Tid) })
 			if isCrashed(group[0]) {
 				label = process.Signal + " in " + label
+			} else if len(hitRanks) > 1 && hitRanks[group[0].Tid] > 0 {
+				label = "hit in " + label
 			}
 			if group[0].Error != "" {
 				frames = append(frames, newLabelFrame(group[0].Error))

@@ -14,9 +14,11 @@ func (s *Session) StepFrame(ctx context.Context, stop *Stop, thread uint32, posi
 	if err != nil || !position.IsNative() || stop.IsInPast(thread) || found.Activity != pb.Activity_ACTIVITY_COMMAND || hit.GetReason() == pb.HitReason_HIT_REASON_FAILURE {
 		return s.StepThread(ctx, stop, thread, kind)
 	}
-	native := hit.GetNative()
-	if native.GetTid() != position.tid {
-		native = &pb.NativeHit{Tid: position.tid}
+	native := &pb.NativeHit{Tid: position.tid}
+	for _, other := range stop.ListHits(thread) {
+		if other.Native.GetTid() == position.tid {
+			native = other.Native
+		}
 	}
 	return s.requestResume(ctx, &resumeRequest{stop: stop.GetPresent(), thread: thread, kind: kind, native: native})
 }

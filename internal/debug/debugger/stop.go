@@ -222,6 +222,27 @@ func (s *Stop) GetHit(thread uint32) (found *pb.Hit) {
 	return found
 }
 
+// ListHits returns all hits of a thread, that of GetHit first. Several native threads of its command can hit together.
+func (s *Stop) ListHits(thread uint32) []*pb.Hit {
+	hits := slices.DeleteFunc(slices.Clone(s.snapshot.Hits), func(hit *pb.Hit) bool { return hit.Thread != thread })
+	slices.SortStableFunc(hits, func(a, b *pb.Hit) int { return snapshot.RankHit(b) - snapshot.RankHit(a) })
+	return hits
+}
+
+// countNativeHits returns the number of native threads that have hit, and that of their commands.
+func (s *Stop) countNativeHits() (nativeCount, commandCount int) {
+	previous := uint32(0)
+	for _, hit := range s.snapshot.Hits {
+		if hit.Native == nil {
+			continue
+		}
+		if nativeCount++; hit.Thread != previous {
+			commandCount, previous = commandCount+1, hit.Thread
+		}
+	}
+	return nativeCount, commandCount
+}
+
 // CountHits returns the number of threads that hit in this epoch.
 func (s *Stop) CountHits() int {
 	hitCount, previous := 0, uint32(0)

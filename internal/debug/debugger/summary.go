@@ -16,8 +16,14 @@ import (
 // encoded snapshot, so it is cheap enough for the path to the stopped event.
 func (s *Stop) DescribeStop() string {
 	parts := []string{s.describeCause()}
-	if hitCount := s.CountHits(); hitCount > 1 {
+	switch hitCount, omittedCount := s.CountHits(), int(s.snapshot.OmittedFailureCount); {
+	case omittedCount > 0:
+		parts = append(parts, fmt.Sprintf("%s failed, of which %s are listed", FormatCount(hitCount+omittedCount, "thread"), FormatNumber(hitCount)))
+	case hitCount > 1:
 		parts = append(parts, FormatCount(hitCount, "thread")+" "+s.getHitVerb())
+	}
+	if nativeCount, commandCount := s.countNativeHits(); nativeCount > commandCount {
+		parts = append(parts, FormatCount(nativeCount, "native thread")+" hit")
 	}
 	if s.snapshot.StepCancelled {
 		parts = append(parts, "the step was cancelled")
@@ -34,7 +40,7 @@ func (s *Stop) DescribeStop() string {
 // FormatLabel is Describe for a label of about 25 characters: "Paused: 53 hit, 13 lost".
 func (s *Stop) FormatLabel() string {
 	var parts []string
-	if hitCount := s.CountHits(); hitCount > 1 {
+	if hitCount := s.CountHits() + int(s.snapshot.OmittedFailureCount); hitCount > 1 {
 		parts = append(parts, fmt.Sprintf("%d %s", hitCount, s.getHitVerb()))
 	}
 	if s.snapshot.StepCancelled {

@@ -53,7 +53,9 @@ func OpenFailureCut(ctx context.Context, status *pb.BuildStatus, ref *pb.Artifac
 		return recording, err
 	})
 	failed = slices.DeleteFunc(failed, func(recording *pb.ThreadRecording) bool { return recording.GetError() == "" })
+	content.Snapshot.OmittedFailureCount = cut.OmittedFailureCount
 	for _, part := range parts {
+		content.Snapshot.OmittedFailureCount += part.GetOmittedCrashCount()
 		for _, crashed := range part.GetCrashedThreads() {
 			if !slices.Contains(cut.FailedThreads, crashed.Info.GetId()) {
 				failed, content.Threads = append(failed, crashed), append(content.Threads, crashed)

@@ -84,7 +84,7 @@ func (s *shell) handleStop(ctx context.Context, stop *debugger.Stop) {
 	}
 	s.selectNativeHit(ctx)
 	frame, _ := s.getSelectedFrame()
-	isPlainStep := hit.GetReason() == pb.HitReason_HIT_REASON_STEP && stop.CountHits() <= 1 && stop.GetSnapshot().Complete
+	isPlainStep := hit.GetReason() == pb.HitReason_HIT_REASON_STEP && len(stop.ListHits(hit.Thread)) == 1 && stop.CountHits() <= 1 && stop.GetSnapshot().Complete
 	if !isPlainStep {
 		s.printf("%s%s.\n", s.describeHitBreakpoints(hit), stop.DescribeStop())
 	}
@@ -104,7 +104,7 @@ func (s *shell) handleStop(ctx context.Context, stop *debugger.Stop) {
 
 func (s *shell) describeHitBreakpoints(hit *pb.Hit) string {
 	var text strings.Builder
-	for _, breakpoint := range s.session.ListHitBreakpoints(s.stop, hit) {
+	for _, breakpoint := range s.session.ListThreadBreakpoints(s.stop, hit.GetThread()) {
 		fmt.Fprintf(&text, "Breakpoint %d: ", breakpoint.Id)
 	}
 	return text.String()

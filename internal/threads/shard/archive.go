@@ -35,8 +35,7 @@ func (s *state) archiveThread(thread *pb.ThreadImage, result *pb.ThreadResult, r
 	if isFailure(result) {
 		sizeLimit *= 2
 	}
-	// Cancelled threads end without waiting for a spill, and the tail must fit into one segment.
-	if log := s.archive.Log; tieredlog.GetSize(log) >= sizeLimit || len(log.Tail) >= 2*MaxBufferSize {
+	if tieredlog.GetSize(s.archive.Log) >= sizeLimit {
 		return
 	}
 	CompleteRecording(recording, thread)
