@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -122,24 +121,5 @@ func findExcludingDirectory() (directory string) {
 	if root = workspace.FindBazelRoot(root); root == "" {
 		return ""
 	}
-	if workspace.HasIgnoreFileAbove(root) {
-		return root
-	}
-	_ = filepath.WalkDir(root, func(name string, entry fs.DirEntry, err error) error { // The function returns no error.
-		if err != nil {
-			return nil
-		}
-		if entry.Name() == ".allstopignore" {
-			directory = filepath.Dir(name)
-			return fs.SkipAll
-		}
-		if entry.Type() == fs.ModeSymlink {
-			if target, err := filepath.EvalSymlinks(name); err == nil && workspace.HasIgnoreFileAbove(target) {
-				directory = target
-				return fs.SkipAll
-			}
-		}
-		return nil
-	})
-	return directory
+	return workspace.FindIgnoreFileThroughLinks(root)
 }

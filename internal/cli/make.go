@@ -71,7 +71,24 @@ func (app *application) runMake(ctx context.Context, arguments []string) error {
 	if !invocation.HasJobCount {
 		env = remotemake.AddFlags(env, fmt.Sprint("-j", runtime.GOMAXPROCS(0)))
 	}
+	if os.Getenv(remotemake.BuildVariable) == "" {
+		if state, err := remotemake.RunTrackedMake(ctx, argv, env, invocation); err != nil {
+			return err
+		} else if state != nil {
+			return convertProcessState(state)
+		}
+	}
 	return withExitCode(exitUsage, syscall.Exec(program, argv, env))
+}
+
+// convertProcessState returns an error with the exit code that a shell reports for state, or nil for 0.
+func convertProcessState(state *os.ProcessState) error {
+	if status, isUnix := state.Sys().(syscall.WaitStatus); isUnix && status.Signaled() {
+		return &exitError{code: 128 + int(status.Signal())}
+	} else if !state.Success() {
+		return &exitError{code: state.ExitCode()}
+	}
+	return nil
 }
 
 func (app *application) runMakeOnPool(ctx context.Context, argv []string, invocation remotemake.Invocation) error {

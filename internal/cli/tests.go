@@ -115,7 +115,7 @@ func (app *application) runTestCommand(ctx context.Context, flags *testFlags) (e
 	link := app.newPoolLink(&flags.poolFlags, true)
 	defer func() { link.closePool() }()
 	var suite *testsuite.Suite
-	link.connectDuring(ctx, func() { suite, err = testsuite.LoadSuite(ctx, flags.selection) })
+	link.connectDuring(ctx, func() { suite, err = remotesuite.LoadSuite(ctx, flags.selection, flags.workspaces) })
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"allstop/internal/base/safetext"
+	"allstop/internal/client/exclusion"
 	"allstop/internal/store/workspace"
 )
 
@@ -40,7 +41,7 @@ With --json, the output is {"files": [PATH], "omitted": [{"path", "reason"}]}.`,
 }
 
 func (app *application) listWorkspace(directory string) error {
-	snapshot, err := workspace.ScanDirectory(directory)
+	snapshot, err := workspace.ScanDirectory(directory, exclusion.ListWithheldFiles)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
+	"allstop/internal/client/exclusion"
 	"allstop/internal/language/interpreter"
 	"allstop/internal/store/workspace"
 )
@@ -75,7 +76,7 @@ func compileSubmission(ctx context.Context, submission Submission) (*PreparedBui
 	if err != nil {
 		return nil, err
 	}
-	fileSet, err := workspace.ScanDirectory(directory)
+	fileSet, err := workspace.ScanDirectory(directory, exclusion.ListWithheldFiles)
 	if err != nil {
 		return nil, err
 	}

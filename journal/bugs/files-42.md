@@ -13,4 +13,4 @@ Ids: files-42. Tier 1. Status: fixed
 
 **Cost.** Each link to a directory in an excluded directory of the project is resolved before each command. With 10,000 such links, 32 trivial edges took 9 to 10 s instead of 2 s, and 6 s at b6c9d710 (one or two runs each on 3 shared cores).
 
-**End.** Withdrawn by [the rules of exclusion](../exclusion.md): rules and links in an excluded directory no longer count.
+**End.** Withdrawn by [the rules of exclusion](../exclusion.md): rules and links in an excluded directory no longer count. [Restored](link-in-excluded-directory-is-sent.md) since.

@@ -13,4 +13,4 @@ Ids: files-45. Tier 1. Status: fixed
 
 **Cost.** An exclusion no longer avoids [files-34](files-34.md) inside the project. Commands run on the client until the directory is listable, unsearchable or moved.
 
-**End.** Withdrawn by [the rules of exclusion](../exclusion.md): rules and links in an excluded directory no longer count.
+**End.** Withdrawn by [the rules of exclusion](../exclusion.md): rules and links in an excluded directory no longer count. [Restored](link-in-excluded-directory-is-sent.md) since.

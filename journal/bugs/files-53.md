@@ -13,4 +13,4 @@ Ids: files-53. Tier 1. Status: fixed
 
 **Cost.** All commands of such a project run on the client.
 
-**End.** Withdrawn by [the rules of exclusion](../exclusion.md): rules and links in an excluded directory no longer count.
+**End.** Withdrawn by [the rules of exclusion](../exclusion.md): rules and links in an excluded directory no longer count. [Restored](link-in-excluded-directory-is-sent.md) since.

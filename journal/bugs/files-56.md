@@ -12,3 +12,4 @@ Ids: files-56. Tier 1. Status: fixed
 **Test.** The expected failures "configuration" and "ninja" of `TestUndeclaredCopyOfAnExcludedFileStaysOnTheClient` (test/exclusion).
 
 **Closed.** Fixed: see [unobserved copies](../unobserved-copies.md). A copy that no log and no input of the manifest accounts for is impossible to tell from a file of the user.
+In a separate build directory, such a copy is [now withheld](copy-by-failed-ninja-edge-is-sent.md).

@@ -140,3 +140,17 @@ func TestBuildContinuesAfterATerminalStop(t *testing.T) {
 	p.waitForFile("unit.o")
 	require.NoError(t, client.Wait(), p.readLog())
 }
+
+// Two stops for each byte made this loop 50 times slower.
+func TestShellWithManySystemCallsIsNotFollowed(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, harness.BorrowCluster(t), map[string]string{
+		"Makefile": "all:\n>@while read line; do :; done <lines; grep ^voluntary_ctxt_switches /proc/$$$$/status; $(CC) -c unit.c\n",
+		"lines":    strings.Repeat("123456789\n", 40_000), "unit.c": "int unit;\n",
+	})
+	result := p.runMake()
+	stopCount, err := strconv.Atoi(strings.Fields(result.RequireSuccess(t))[1])
+	require.NoError(t, err)
+	require.Less(t, stopCount, 400_000)
+	require.Equal(t, "client", listLocations(result.Stderr)["unit.o"], result.Stderr)
+}

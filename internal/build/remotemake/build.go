@@ -18,14 +18,12 @@ import (
 
 	"go.starlark.net/starlark"
 
-	"allstop/internal/base/filetree"
 	"allstop/internal/base/keyvalue"
 	"allstop/internal/base/pb"
 	"allstop/internal/build/ninjabuild"
 	"allstop/internal/build/poolsession"
 	"allstop/internal/build/projectroots"
 	"allstop/internal/client/exclusion"
-	"allstop/internal/client/userfiles"
 	"allstop/internal/exec/command"
 	"allstop/internal/language/interpreter"
 )
@@ -64,19 +62,14 @@ func RunMake(ctx context.Context, config poolsession.Config, argv []string, invo
 	}
 	defer stopForwarding()
 	b := &build{ctx: ctx}
-	directory, err := filetree.ResolveRealPath(invocation.Directory)
-	if err != nil {
+	var directory string
+	if directory, b.roots, b.exclusions, err = readProject(argv, invocation); err != nil {
 		return nil, fmt.Errorf("%w: %w", ninjabuild.ErrUnavailable, err)
 	}
-	if b.roots, err = projectroots.FindRoots(directory, findSourceDirectories(directory, invocation.Makefiles, argv[1:]), nil); err != nil {
-		return nil, err
-	}
+	defer b.exclusions.Close()
 	if b.classifiers.patterns, err = projectroots.ReadPatterns(b.roots); err != nil {
 		return nil, err
 	}
-	b.exclusions = exclusion.NewTracker(directory, "build.ninja")
-	defer b.exclusions.Close()
-	userfiles.ReadRules(b.exclusions, b.roots)
 	if b.rules = newRuleFinder(b.exclusions, b.roots); b.exclusions.HasExclusions() {
 		return nil, fmt.Errorf("%w: %s", ninjabuild.ErrUnavailable, exclusionReason)
 	}

@@ -50,8 +50,11 @@ var (
 type nodeEnvironment struct {
 	// tools also reach a shell or an export of the test, and private only its process.
 	tools, private []string
-	// maskedNames are the variables of private that have maskedValue, sorted.
-	maskedNames []string
+	// maskedNames are the variables that have maskedValue, sorted.
+	maskedNames  []string
+	maskedValues maskedValues
+	// localReason, if set, keeps all tests on the client.
+	localReason string
 }
 
 // newNodeEnvironment divides userEnvironment, which includes the addedVariables of --env.
@@ -73,6 +76,7 @@ func newNodeEnvironment(userEnvironment []string, addedVariables map[string]stri
 		}
 	}
 	environment.tools = keyvalue.FormatEntries(tools)
+	environment.maskEmbeddedValues(userEnvironment, addedVariables)
 	slices.Sort(environment.maskedNames)
 	return environment
 }

@@ -2,10 +2,12 @@ package remotesuite
 
 import (
 	"cmp"
+	"context"
 	"os"
 	"path"
 	"slices"
 
+	"allstop/internal/base/filetree"
 	"allstop/internal/build/commandclassifier"
 	"allstop/internal/build/projectroots"
 	"allstop/internal/build/testsuite"
@@ -58,4 +60,34 @@ func TrackLocalSuite(suite *testsuite.Suite, workspaces []string) (endSuite func
 		endCommand()
 		tracker.Close()
 	}, nil
+}
+
+// LoadSuite is testsuite.LoadSuite as a local command, because the listing runs the project's scripts and hooks.
+func LoadSuite(ctx context.Context, selection testsuite.Selection, workspaces []string) (*testsuite.Suite, error) {
+	// testsuite.LoadSuite reports a missing directory.
+	if directory, err := filetree.ResolveRealPath(selection.Directory); err == nil {
+		tracker, _, err := readExclusions(&testsuite.Suite{Directory: directory}, workspaces, nil)
+		if err != nil {
+			return nil, err
+		}
+		defer tracker.Close()
+		if tracker.HasExclusions() {
+			_, endCommand, err := tracker.BeginCommand(exclusion.Command{})
+			if err != nil {
+				return nil, err
+			}
+			defer endCommand()
+		}
+	}
+	return testsuite.LoadSuite(ctx, selection)
+}
+
+// RunHook implements testsuite.HookRunner.
+func (e *Executor) RunHook(hook func() error) error {
+	_, endCommand, err := e.exclusions.BeginCommand(exclusion.Command{})
+	if err != nil {
+		return err
+	}
+	defer endCommand()
+	return hook()
 }

@@ -106,7 +106,10 @@ func (r *testRun) findLocalReason() string {
 	case !poolsession.IsText(slices.Concat(test.Argv, test.ApplyEnvironment(e.environment.tools), []string{test.Directory})):
 		return "its command is not UTF-8"
 	default:
-		return cmp.Or(test.LocalReason, e.localReason, r.findMaskedVariable(slices.DeleteFunc(slices.Clone(test.Argv), func(word string) bool { return !path.IsAbs(word) })))
+		if _, names := e.environment.maskedValues.maskTestEntries(test.Env); len(names) > 0 {
+			return describeEmbeddedValue(names[0])
+		}
+		return cmp.Or(test.LocalReason, e.localReason, e.environment.localReason, r.findMaskedVariable(slices.DeleteFunc(slices.Clone(test.Argv), func(word string) bool { return !path.IsAbs(word) })))
 	}
 }
 
@@ -145,7 +148,8 @@ func (e *Executor) followsLocalProcess(test *testsuite.Test, isVisited map[*test
 
 // listTestVariables returns the arguments of run_test.
 func (r *testRun) listTestVariables() (starlark.Tuple, int) {
-	env, size := poolsession.NewShownList(r.test.Env)
+	entries, _ := r.executor.environment.maskedValues.maskTestEntries(r.test.Env)
+	env, size := poolsession.NewShownList(entries)
 	return starlark.Tuple{
 		starlark.MakeInt(r.test.Index), starlark.String(r.test.Name), value.NewStringList(r.test.Argv), starlark.String(r.test.Directory), env, r.getTimeout(),
 	}, size + len(strings.Join(r.test.Argv, " "))

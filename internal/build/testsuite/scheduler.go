@@ -70,6 +70,11 @@ type testEnd struct {
 	err        error
 }
 
+// HookRunner is an Executor that must know when the project's own commands run between its tests and EndSuite.
+type HookRunner interface {
+	RunHook(hook func() error) error
+}
+
 // RunSuite returns the results of the tests that have ended, in the order of their starts. The error is a *FailureError if
 // all have ended and some have failed.
 func RunSuite(ctx context.Context, suite *Suite, executor Executor, options Options) ([]*Result, error) {
@@ -94,7 +99,14 @@ func RunSuite(ctx context.Context, suite *Suite, executor Executor, options Opti
 		}
 	}
 	if outcome == nil && suite.ctestDirectory != nil && suite.ctestDirectory.findCustomFile() != "" {
-		outcome = executor.RunEffect(ctx, func() { failure.Cause = suite.ctestDirectory.runHook(ctx, postTestVariable) })
+		outcome = executor.RunEffect(ctx, func() {
+			hook := func() error { return suite.ctestDirectory.runHook(ctx, postTestVariable) }
+			if runner, isRunner := executor.(HookRunner); isRunner {
+				failure.Cause = runner.RunHook(hook)
+			} else {
+				failure.Cause = hook()
+			}
+		})
 	}
 	if options.WriteReport != nil {
 		failure.Cause = cmp.Or(options.WriteReport(results), failure.Cause)

@@ -37,6 +37,7 @@ func (o *readObserver) judgePath(name string, effect intercept.Effect) {
 	}
 	// A generator calls `ninja -t restat`, and the logs hold only names.
 	if stamp := filestamp.ReadStamp(realPath); stamp.IsRegular() && !isNinjaLog(path.Base(realPath)) {
+		o.tracker.FindBuildDirectories(path.Dir(realPath))
 		_ = o.tracker.updateTaints(func() { // After an error, all files are withheld.
 			if o.tracker.taints.judgeFile(realPath, stamp) != "" {
 				o.tracker.running.markRead()

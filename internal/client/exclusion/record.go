@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -43,6 +44,10 @@ const (
 	// kindRunning (start, pid) is durable before a local command starts. Without a kindIdle of the same numbers, it is a period that lasts
 	// until the next invocation, since the commands of a killed client may go on.
 	kindRunning, kindIdle = "running", "idle"
+	// kindUnexposed follows a kindRunning, with its numbers, if no withheld file exists. A kill then gives no period unless one exists later.
+	kindUnexposed = "unexposed"
+	// kindInvocation (start, end or 0) is a time in which all local commands of the build directory were observed.
+	kindInvocation = "invocation"
 	// kindLogged identifies a line of Ninja's log, or a version of the manifest, that needs no further period.
 	kindLogged = "logged"
 	// kindAudited (time, 0) is when the entries of kindLogged were complete.
@@ -60,6 +65,8 @@ type entry struct {
 // record is the append-only file that carries taint from one invocation to the next. Its paths are relative to directory.
 type record struct {
 	directory, path string
+	// isReadOnly is set for a record that is neither locked nor written.
+	isReadOnly bool
 	// shared also get the entries that other build directories need. readOffset is that of readNewEntries.
 	shared     []*record
 	readOffset int64
@@ -74,14 +81,16 @@ type record struct {
 // readEntries must be followed by addEntry for all that is still needed, and then by openForAppending.
 func (r *record) readEntries() (entries []entry) {
 	r.lock = flock.New(r.path+".lock", flock.SetPermissions(0o644))
-	if r.err = durablefile.CreateDirectory(path.Dir(r.path), 0o777); r.err != nil {
-		return nil
-	}
-	if isLocked, _ := r.lock.TryLock(); !isLocked { // RLock reports the same errors.
-		r.err = r.lock.RLock()
+	if !r.isReadOnly {
+		if r.err = durablefile.CreateDirectory(path.Dir(r.path), 0o777); r.err != nil {
+			return nil
+		}
+		if isLocked, _ := r.lock.TryLock(); !isLocked { // RLock reports the same errors.
+			r.err = r.lock.RLock()
+		}
 	}
 	content, err := os.ReadFile(r.path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
 		return nil
 	}
 	text, hasHeader := strings.CutPrefix(string(content), recordHeader)
@@ -93,7 +102,7 @@ func (r *record) readEntries() (entries []entry) {
 
 // readNewEntries returns the entries that the open file has got since the last call, starting with its first.
 func (r *record) readNewEntries() []entry {
-	if r.err != nil {
+	if r.err != nil || r.isReadOnly {
 		return nil
 	}
 	r.readOffset = max(r.readOffset, int64(len(recordHeader)))
@@ -118,6 +127,9 @@ func (r *record) parseEntries(text string, err error) (entries []entry) {
 }
 
 func (r *record) openForAppending() {
+	if r.isReadOnly {
+		return
+	}
 	if r.err == nil && r.lock.Locked() {
 		err := durablefile.ReplaceFile(r.path, append([]byte(recordHeader), r.buffer...), 0o644)
 		r.buffer, r.err = nil, errors.Join(err, r.lock.Unlock(), r.lock.RLock())
@@ -128,9 +140,12 @@ func (r *record) openForAppending() {
 }
 
 func (r *record) addEntry(e entry) {
+	if r.isReadOnly {
+		return
+	}
 	relativePath, _ := filepath.Rel(r.directory, cmp.Or(e.path, r.directory)) // Both are absolute.
 	r.buffer = fmt.Appendf(r.buffer, entryFormat, e.kind, e.numbers[0], e.numbers[1], relativePath)
-	if slices.Contains([]string{kindTainted, kindPeriod, kindRunning, kindIdle}, e.kind) {
+	if slices.Contains([]string{kindTainted, kindPeriod, kindRunning, kindUnexposed, kindIdle}, e.kind) {
 		for _, shared := range r.shared {
 			shared.addEntry(e)
 		}

@@ -36,7 +36,13 @@ type Rules struct {
 	version, ruleDirectoryCount, walkedCount atomic.Int64
 	// hasSkippedMount is set if excludedPaths may be incomplete.
 	hasSkippedMount atomic.Bool
-	walker          walker
+	// buildDirectories are those that have been found, and hasRecord is set if one has a record. examinedDirectories is the set of
+	// the arguments of findBuildDirectories, and walkedBuildCount the number of buildDirectories that Refresh has covered.
+	buildDirectories    pathList
+	hasRecord           atomic.Bool
+	examinedDirectories sync.Map
+	walkedBuildCount    atomic.Int64
+	walker              walker
 
 	// mutex serializes the changes of scopes and aliases. No other lock is taken after it.
 	mutex sync.Mutex
@@ -98,14 +104,13 @@ func (r *Rules) readScope(parent *Scope, directory string) *Scope {
 	}
 	parent = cmp.Or(parent, &Scope{})
 	scope := &Scope{scopeInputs: inputs, isRacy: inputs.ignoreStamp.IsRacy(), reason: r.FindReason(parent, directory, true)}
-	if scope.reason == "" {
-		var err error
+	// An excluded directory keeps the rules, because they also exclude the targets of its links.
+	var err error
+	if scope.own, err = parent.own.RemoveWildcardFor(directory).EnterDirectory(directory); err != nil {
 		// An .allstopignore that cannot be read excludes its directory.
-		if scope.own, err = parent.own.EnterDirectory(directory); err != nil {
-			scope.reason = err.Error()
-		}
-		scope.linked, _ = parent.linked.MergeRules(inputs.alias.rules)
+		scope.reason = cmp.Or(scope.reason, err.Error())
 	}
+	scope.linked, _ = parent.linked.RemoveWildcardFor(directory).MergeRules(inputs.alias.rules)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if previous, exists := r.scopes.Load(directory); exists {
@@ -121,10 +126,18 @@ func (r *Rules) readScope(parent *Scope, directory string) *Scope {
 
 // FindReason returns why the rules exclude the path name, whose directory has the scope parent, or "".
 func (r *Rules) FindReason(parent *Scope, name string, isDirectory bool) string {
-	if parent.reason == "" && (parent.own.ExcludesPath(name, isDirectory) || parent.linked.ExcludesPath(name, isDirectory)) {
+	if parent.reason != "" {
+		return parent.reason
+	}
+	return r.findOwnReason(parent, name, isDirectory)
+}
+
+// findOwnReason is FindReason as if no ancestor of name were excluded.
+func (r *Rules) findOwnReason(parent *Scope, name string, isDirectory bool) string {
+	if parent.own.ExcludesPath(name, isDirectory) || parent.linked.ExcludesPath(name, isDirectory) {
 		return ignoredReason
 	}
-	return cmp.Or(parent.reason, r.getAlias(name).reason)
+	return r.getAlias(name).reason
 }
 
 // AddLink makes the rules for the paths through link apply to its target. It must precede any answer that reveals link.
@@ -151,11 +164,11 @@ func (r *Rules) addAlias(target string, added alias, isBounded bool) {
 	defer r.mutex.Unlock()
 	existing := r.getAlias(target)
 	rules, isChanged := existing.rules.MergeRules(added.rules)
-	if existing.reason != "" || !isChanged && added.reason == "" {
-		return
-	}
 	if isBounded && rules.CountRuleLists() > maxAliasCount {
-		added.reason = "too many links lead to it for an .allstopignore to be applied"
+		rules, isChanged, added.reason = existing.rules, false, "too many links lead to it for an .allstopignore to be applied"
+	}
+	if added.reason = cmp.Or(existing.reason, added.reason); !isChanged && added.reason == existing.reason {
+		return
 	}
 	if added.reason != "" {
 		r.excludedPaths.Store(target, nil)

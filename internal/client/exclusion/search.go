@@ -44,7 +44,7 @@ func (r *Rules) SearchExternalPath(name string) {
 // CountRules returns the number of directories in which an .allstopignore has been found.
 func (r *Rules) CountRules() int { return int(r.ruleDirectoryCount.Load()) }
 
-// LinkRules durably records the rules that have been found, for ReadLinkedRules.
+// LinkRules durably records the rules that have been found, for readLinkedRules.
 func (t *Tracker) LinkRules() error {
 	directory := path.Join(t.record.directory, ruleLinkDirectory)
 	if err := os.MkdirAll(directory, 0o777); err != nil {
@@ -59,8 +59,8 @@ func (t *Tracker) LinkRules() error {
 	return errors.Join(durablefile.SyncDirectory(directory), durablefile.SyncDirectory(path.Dir(directory)), durablefile.SyncDirectory(t.record.directory))
 }
 
-// ReadLinkedRules reads the rules that LinkRules has recorded in directory.
-func (r *Rules) ReadLinkedRules(directory string) {
+// readLinkedRules reads the rules that LinkRules has recorded in directory.
+func (r *Rules) readLinkedRules(directory string) {
 	entries, _ := os.ReadDir(path.Join(directory, ruleLinkDirectory)) // Most directories have none.
 	for _, entry := range entries {
 		r.ReadRulesAbove(path.Join(directory, ruleLinkDirectory, entry.Name()))

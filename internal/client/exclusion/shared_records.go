@@ -37,17 +37,22 @@ func (s *taintSet) importSharedEntries() {
 }
 
 func (s *taintSet) openSharedRecord(ruleDirectory string) {
-	shared := &record{directory: "/", path: fmt.Sprintf("%s/%x", s.watches.sharedPath, sha256.Sum256([]byte(ruleDirectory)))}
+	shared := &record{directory: "/", path: fmt.Sprintf("%s/%x", s.watches.sharedPath, sha256.Sum256([]byte(ruleDirectory))), isReadOnly: s.record.isReadOnly}
 	defer func() { s.record.shared = append(s.record.shared, shared) }()
 	if s.watches.sharedPath == "" {
-		shared.err = fmt.Errorf("neither XDG_STATE_HOME nor HOME is an absolute path")
+		// Without that directory, no invocation has used the pool or shared a record.
+		if !shared.isReadOnly {
+			shared.err = fmt.Errorf("neither XDG_STATE_HOME nor HOME is an absolute path")
+		}
 		return
 	}
 	unfinished := map[numberPair]bool{}
 	// Each live invocation holds the lock, so the commands of an exclusive holder's record are those of killed clients.
-	if s.applySharedEntries(shared.readEntries(), unfinished); shared.lock.Locked() {
-		for numbers := range unfinished {
-			s.addPeriod(numberPair{numbers[0], time.Now().UnixNano()})
+	if s.applySharedEntries(shared.readEntries(), unfinished); shared.lock.Locked() || shared.isReadOnly {
+		for numbers, isUnexposed := range unfinished {
+			if !isUnexposed || s.hasWithheldFiles() {
+				s.addPeriod(numberPair{numbers[0], time.Now().UnixNano()})
+			}
 		}
 	}
 	for _, period := range s.periods {
@@ -64,13 +69,13 @@ func (s *taintSet) openSharedRecord(ruleDirectory string) {
 	shared.openForAppending()
 }
 
-// applySharedEntries is idempotent, so an entry that the record passes back to the shared ones has no further effect.
+// applySharedEntries fills unfinished as history.unfinished. It is idempotent, so an entry that the record passes back to the shared ones has no further effect.
 func (s *taintSet) applySharedEntries(entries []entry, unfinished map[numberPair]bool) {
 	for _, e := range entries {
 		switch e.kind {
-		case kindRunning:
+		case kindRunning, kindUnexposed:
 			if e.numbers != s.running.entryNumbers {
-				unfinished[e.numbers] = true
+				unfinished[e.numbers] = e.kind == kindUnexposed
 			}
 		case kindIdle:
 			delete(unfinished, e.numbers)

@@ -36,9 +36,17 @@ type taintSet struct {
 	hasTaintedFile bool
 	// foreignCommands has the numbers of the other invocations' entries of kindRunning that have no kindIdle yet.
 	foreignCommands map[numberPair]bool
-	// logPath is empty until Ninja's log has been audited. isAccepted is the set of the entries of kindLogged that this invocation has written.
-	manifestPath, logPath string
-	isAccepted            map[entry]bool
+	// ownLog is nil until Ninja's log has been audited. isAccepted is the set of the entries of kindLogged that this invocation has written.
+	ownLog     *ninjaFiles
+	isAccepted map[entry]bool
+	// excludedFiles maps each one to its change time when it got its watch.
+	excludedFiles map[string]int64
+	// startNs is that of this invocation, and observedPeriods are the earlier ones of all records.
+	startNs         int64
+	observedPeriods periodList
+	// buildDirectoryCount is the number of Rules.buildDirectories whose records have been read, and unreadableRecords has their errors.
+	buildDirectoryCount int
+	unreadableRecords   map[string]error
 }
 
 func getVersion(stamp filestamp.Stamp) numberPair {
@@ -53,58 +61,19 @@ func getIdentity(stamp filestamp.Stamp) numberPair {
 func loadTaintSet(rules *Rules, record *record, running *commandSet, manifest string) *taintSet {
 	s := &taintSet{
 		rules: rules, record: record, running: running, files: map[string]entry{}, previousPaths: map[numberPair]string{}, isUnobserved: map[string]bool{},
-		foreignCommands: map[numberPair]bool{}, isAccepted: map[entry]bool{},
+		foreignCommands: map[numberPair]bool{}, isAccepted: map[entry]bool{}, excludedFiles: map[string]int64{}, unreadableRecords: map[string]error{},
+		startNs: time.Now().Add(-filestamp.FineResolution).UnixNano(),
 		watches: watchSet{notifier: newNotifier(), inodes: map[int]inodeID{}, descriptors: map[inodeID]int{}, listings: map[string]listing{}},
 	}
-	s.watches.statePath, s.manifestPath = path.Dir(record.path), rules.newWalk().resolvePath(record.directory, manifest)
 	if directory := getSharedDirectory(); directory != "" {
 		s.watches.sharedPath = rules.newWalk().resolvePath("/", directory)
 	}
-	knownRuns, auditedNs := map[entry]bool{}, int64(0)
-	files, unfinished, wasWatched := map[string]entry{}, map[numberPair]bool{}, map[string]bool{}
-	for _, e := range record.readEntries() {
-		switch e.kind {
-		case kindRunning:
-			unfinished[e.numbers] = true
-		case kindIdle:
-			delete(unfinished, e.numbers)
-		case kindPeriod:
-			s.addPeriod(e.numbers)
-		case kindLogged:
-			knownRuns[e] = true
-		case kindAudited:
-			auditedNs = e.numbers[0]
-		case kindWatched:
-			s.previousPaths[e.numbers], wasWatched[e.path] = e.path, true
-		default:
-			files[e.path] = e
-		}
+	histories := s.readOtherHistories()
+	if !record.isReadOnly {
+		histories = append([]*history{newHistory(record.directory, manifest, record.readEntries())}, histories...)
 	}
-	for numbers := range unfinished {
-		s.addPeriod(numberPair{numbers[0], time.Now().UnixNano()})
-	}
-	// A file that a new rule excludes had no watch, so any command since unwatchedNs may have read it.
-	unwatchedNs := int64(math.MaxInt64)
-	s.watchExcludedFiles(func(name string, stamp filestamp.Stamp) {
-		if !wasWatched[name] {
-			unwatchedNs = min(unwatchedNs, stamp.ChangedNs)
-		}
-	})
-	for name, e := range files {
-		if stamp := filestamp.ReadStamp(name); e.kind == kindTainted && stamp.IsRegular() {
-			s.setFile(e)
-			s.judgeFile(name, stamp)
-		} else if e.numbers == getVersion(stamp) && (e.kind == kindPublic || e.kind == kindBuilt && stamp.ChangedNs < unwatchedNs) {
-			s.setFile(e)
-		}
-	}
-	if unwatchedNs < auditedNs {
-		knownRuns, auditedNs = nil, unwatchedNs
-	}
-	s.importSharedEntries()
-	if s.judgeAllFiles(); rules.HasRules() {
-		s.auditUnobservedRuns(manifest, knownRuns, max(auditedNs, readBirthNs(record.directory)))
-	}
+	s.applyHistories(histories)
+	record.addEntry(entry{kind: kindInvocation, numbers: numberPair{s.startNs}})
 	record.openForAppending()
 	return s
 }
@@ -129,10 +98,23 @@ func (s *taintSet) mayHaveUnwatchedCopies() bool {
 	return len(s.periods) > 0 || len(s.foreignCommands) > 0
 }
 
+// hasWithheldFiles reports whether a command could find anything to copy.
+func (s *taintSet) hasWithheldFiles() bool {
+	return len(s.excludedFiles) > 0 || len(s.watches.inodes) > 0 || s.watches.isIncomplete || len(s.periods) > 0
+}
+
+func (s *taintSet) markUnobserved(name string, stamp filestamp.Stamp) {
+	// A running command may have read the file before it had a watch.
+	if s.isUnobserved[name] = true; s.watchFile(name, stamp) {
+		s.running.markRead()
+	}
+}
+
 func (s *taintSet) watchExcludedFiles(handleNewFile func(string, filestamp.Stamp)) {
 	for top := range s.rules.excludedPaths.Range {
 		s.watches.addTree(top.(string), func(name string, stamp filestamp.Stamp) {
 			s.record.addEntry(entry{kindWatched, getIdentity(stamp), name})
+			s.excludedFiles[name] = stamp.ChangedNs
 			handleNewFile(name, stamp)
 		})
 	}
@@ -167,8 +149,13 @@ func (s *taintSet) judgeFile(name string, stamp filestamp.Stamp) string {
 	latestNs := getLatestChangeNs(stamp)
 	isTainted := s.files[name].kind == kindTainted || s.watches.isWatched(stamp) || cmp.Or(s.previousPaths[getIdentity(stamp)], name) != name ||
 		s.periods.containsChange(stamp) || cmp.Or(s.running.taintStartNs, math.MaxInt64) <= latestNs
+	for directory, err := range s.unreadableRecords {
+		if filetree.IsWithin(name, directory) {
+			return err.Error()
+		}
+	}
 	switch {
-	case filetree.IsWithin(name, s.watches.statePath):
+	case isStatePath(name):
 		return "the client's state may hold a copy of an excluded file"
 	case s.isUnobserved[name]:
 		return unobservedReason

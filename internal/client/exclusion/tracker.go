@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"allstop/internal/base/filestamp"
 	"allstop/internal/exec/intercept"
@@ -22,8 +23,7 @@ import (
 // Without an .allstopignore or a record, a Tracker watches and writes nothing.
 type Tracker struct {
 	Rules
-	manifest  string
-	hasRecord bool
+	manifest string
 
 	// mutex may be taken before the locks of Rules.
 	mutex  sync.Mutex
@@ -61,12 +61,19 @@ func (s *commandSet) markRead() {
 
 // NewTracker returns a tracker without roots. manifest is the Ninja file of buildDirectory, and need not exist. Close must follow.
 func NewTracker(buildDirectory, manifest string) *Tracker {
-	t := &Tracker{manifest: manifest, running: commandSet{startTimes: map[*Command]int64{}}}
-	t.walker.listings, t.record.directory = map[string]listing{}, t.newWalk().resolvePath("/", buildDirectory)
-	t.record.path = path.Join(t.record.directory, recordName)
-	t.hasRecord = filestamp.ReadStamp(t.record.path).Exists()
+	t := &Tracker{manifest: manifest}
+	directory := t.newWalk().resolvePath("/", buildDirectory)
+	t.initialize(record{directory: directory, path: path.Join(directory, recordName)})
+	t.hasRecord.Store(filestamp.ReadStamp(t.record.path).Exists())
 	return t
 }
+
+func (t *Tracker) initialize(own record) {
+	t.record, t.walker.listings, t.running.startTimes = own, map[string]listing{}, map[*Command]int64{}
+}
+
+// isTracking reports whether a rule or a record has been found.
+func (t *Tracker) isTracking() bool { return t.HasRules() || t.hasRecord.Load() }
 
 // Close releases the descriptors. All files are withheld afterwards.
 func (t *Tracker) Close() {
@@ -78,6 +85,8 @@ func (t *Tracker) Close() {
 	defer t.mutex.Unlock()
 	if t.taints != nil && !errors.Is(t.record.err, fs.ErrClosed) {
 		_ = t.taints.watches.notifier.Close()
+		t.record.addEntry(entry{kind: kindInvocation, numbers: numberPair{t.taints.startNs, time.Now().UnixNano()}})
+		t.record.flushEntries(false)
 		t.record.closeFiles()
 	}
 }
@@ -89,7 +98,7 @@ func (t *Tracker) AcceptLog() {
 
 // updateTaints calls update with all events applied, unless there is nothing to track. It returns the error of the record.
 func (t *Tracker) updateTaints(update func()) error {
-	if !t.HasRules() && !t.hasRecord {
+	if !t.isTracking() {
 		return nil
 	}
 	t.walkNewRules()
@@ -103,6 +112,7 @@ func (t *Tracker) updateTaints(update func()) error {
 		}
 	}
 	if t.record.err == nil {
+		t.taints.applyHistories(t.taints.readOtherHistories())
 		t.taints.importSharedEntries()
 		t.pollReads()
 		update()
@@ -130,6 +140,8 @@ func (t *Tracker) HasExclusions() (hasExclusions bool) {
 // stamp before the call, and may send only what it reads from a descriptor that still has stamp.
 func (t *Tracker) FindTaint(name string, stamp filestamp.Stamp) (reason string) {
 	var sharedErr error
+	t.FindBuildDirectories(path.Dir(name))
+	t.walkNewRules()
 	err := t.updateTaints(func() { reason, sharedErr = t.taints.judgeFile(name, stamp), t.record.getSharedError() })
 	if err = cmp.Or(err, sharedErr); err != nil {
 		return err.Error()
@@ -157,6 +169,9 @@ func (t *Tracker) BeginCommand(command Command) (observer intercept.Handler, end
 		if registerCommand(); t.running.entryNumbers == (numberPair{}) {
 			t.running.entryNumbers = numberPair{t.running.startTimes[&command], int64(os.Getpid())}
 			t.record.addEntry(entry{kind: kindRunning, numbers: t.running.entryNumbers})
+			if !t.taints.hasWithheldFiles() {
+				t.record.addEntry(entry{kind: kindUnexposed, numbers: t.running.entryNumbers})
+			}
 			t.record.flushEntries(true)
 		}
 		// The producer of a withheld input may have passed on its content by a path that nothing watches.
@@ -184,7 +199,7 @@ func (t *Tracker) BeginCommand(command Command) (observer intercept.Handler, end
 
 // refreshIfTracking saves the commands of a project without rules two walks each.
 func (t *Tracker) refreshIfTracking() {
-	if t.HasRules() || t.hasRecord {
+	if t.isTracking() {
 		t.Refresh()
 	}
 }

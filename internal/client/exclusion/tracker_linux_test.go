@@ -200,6 +200,7 @@ func TestDamagedRecordWithholdsAllFiles(t *testing.T) {
 	t.Parallel()
 	p := newProject(t, "")
 	p.runCommand("cp ../key a")
+	p.tracker.Close()
 	p.runScript("printf 'tainted 0' >>" + recordName)
 	p.startInvocation()
 	p.requireFiles("a", "../public")
@@ -309,4 +310,21 @@ func TestRuleBeyondManyEntriesOfANamedDirectoryIsFound(t *testing.T) {
 	tracker.AddExternalPath(root + "/sdk")
 	tracker.Refresh()
 	require.True(t, tracker.HasRules())
+}
+
+func TestKillTaintsNothingWithoutAnExcludedFile(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, "rm -r ../key ../vendor")
+	p.beginCommand()
+	p.tracker.Close()
+	p.runScript("touch ../edited")
+	p.startInvocation()
+	p.requireFiles("", "../edited")
+}
+
+func TestConfigurationIsJudgedByTheDepfileOfItsGenerator(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, `cp ../key config.h; echo 'build.ninja: ../key' >build.ninja.d
+		printf 'rule r\n command = true\n generator = 1\nbuild build.ninja: r\n depfile = build.ninja.d\n' >build.ninja`)
+	p.requireFiles("config.h", "")
 }

@@ -3,7 +3,6 @@ package exclusion
 import (
 	"maps"
 	"math"
-	"os"
 	"path"
 	"slices"
 
@@ -14,7 +13,9 @@ import (
 // outputAudit judges the commands that no Tracker has seen, such as those of Ninja itself, and their outputs.
 type outputAudit struct {
 	*taintSet
+	ninjaFiles
 	walk      *walk
+	graph     *ninja.Graph
 	log       *ninja.BuildLog
 	deps      *ninja.DepsLog
 	generator *ninja.Edge
@@ -35,9 +36,11 @@ type outputAudit struct {
 }
 
 // auditUnobservedRuns covers the outputs in the manifest and in Ninja's log, which also has those of dyndep files and earlier manifests.
-func (s *taintSet) auditUnobservedRuns(manifest string, knownRuns map[entry]bool, earliestNs int64) {
-	a := &outputAudit{taintSet: s, walk: s.rules.newWalk(), outputs: map[string]*ninja.Node{}, knownRuns: knownRuns, earliestNs: earliestNs, isDated: map[int]bool{}}
-	a.readOutputs(manifest)
+func (s *taintSet) auditUnobservedRuns(h *history) {
+	earliestNs := max(h.auditedNs, readBirthNs(h.directory))
+	a := &outputAudit{taintSet: s, walk: s.rules.newWalk(), outputs: map[string]*ninja.Node{}, knownRuns: h.knownRuns, earliestNs: earliestNs, isDated: map[int]bool{}}
+	a.directory, a.manifestPath = h.directory, a.walk.resolvePath(h.directory, h.manifest)
+	a.readOutputs(h.manifest)
 	// A new period can taint an input of another output.
 	for hasNewPeriod := true; hasNewPeriod; hasNewPeriod = a.addRunPeriods() {
 		a.isCleared, a.inputTimes = map[string]bool{}, map[string]int64{}
@@ -49,8 +52,7 @@ func (s *taintSet) auditUnobservedRuns(manifest string, knownRuns map[entry]bool
 		if stamp := filestamp.ReadStamp(name); isCleared {
 			s.setFile(entry{kindBuilt, getVersion(stamp), name})
 		} else if !s.isReleased(name) {
-			s.isUnobserved[name] = true
-			s.watchFile(name, stamp)
+			s.markUnobserved(name, stamp)
 		}
 	}
 	for _, period := range a.newPeriods {
@@ -58,7 +60,7 @@ func (s *taintSet) auditUnobservedRuns(manifest string, knownRuns map[entry]bool
 	}
 	if a.hasTaintedConfiguration {
 		// A generator may write further files after the manifest.
-		a.walk.walkTree(s.record.directory, false, func(name string) {
+		a.walk.walkTree(a.directory, false, func(name string) {
 			if stamp := filestamp.ReadStamp(name); stamp.IsRegular() && stamp.ChangedNs >= earliestNs && !s.isObserved(name, stamp) && !s.watches.isClientFile(name) {
 				s.setFile(entry{kind: kindTainted, path: name})
 			}
@@ -67,7 +69,10 @@ func (s *taintSet) auditUnobservedRuns(manifest string, knownRuns map[entry]bool
 	if len(a.newPeriods) > 0 || a.hasTaintedConfiguration {
 		s.judgeAllFiles()
 	}
-	s.acceptRuns()
+	if a.withholdUnaccountedFiles(); h.directory == s.record.directory {
+		s.ownLog = &a.ninjaFiles
+		s.acceptRuns()
+	}
 }
 
 func (a *outputAudit) readOutputs(manifest string) {
@@ -75,8 +80,9 @@ func (a *outputAudit) readOutputs(manifest string) {
 	if err != nil {
 		graph, _ = ninja.ParseManifest(manifest, func(string) (string, error) { return "", nil }) // An empty manifest is valid.
 	}
+	a.graph = graph
 	// An absent log is empty, and the parsers return the entries before any damage.
-	a.logPath = ninja.ResolvePath(a.record.directory, path.Join(graph.LogDirectory, ".ninja_log"))
+	a.logPath = ninja.ResolvePath(a.directory, path.Join(graph.LogDirectory, ".ninja_log"))
 	logText, _ := a.readText(a.logPath)
 	depsText, _ := a.readText(path.Join(graph.LogDirectory, ".ninja_deps"))
 	a.log, _, _ = ninja.ParseBuildLog(logText)
@@ -92,17 +98,12 @@ func (a *outputAudit) readOutputs(manifest string) {
 		a.generator = node.Producer
 	}
 	for output := range outputs {
-		a.walk.visitOutput(a.record.directory, output, func(name string, stamp filestamp.Stamp) {
+		a.walk.visitOutput(a.directory, output, func(name string, stamp filestamp.Stamp) {
 			if !a.isObserved(name, stamp) && !a.isWithheld(a.walk, name) {
 				a.outputs[name] = graph.FindNode(output)
 			}
 		})
 	}
-}
-
-func (s *taintSet) readText(name string) (string, error) {
-	content, err := os.ReadFile(ninja.ResolvePath(s.record.directory, name))
-	return string(content), err
 }
 
 // judgeOutput returns whether name, which is one of a.outputs, derives from no withheld file.
@@ -113,8 +114,8 @@ func (a *outputAudit) judgeOutput(name string) (isCleared bool) {
 	// A cycle ends at this entry.
 	a.isCleared[name] = false
 	if node := a.outputs[name]; node != nil && node.Producer != nil && node.Producer == a.generator {
-		// The declared inputs of the manifest are the depfile of its generator.
-		a.isCleared[name] = !a.hasWithheldDeclaredInput(a.generator)
+		// The declared inputs of the manifest count as the depfile of its generator.
+		a.isCleared[name] = !a.hasWithheldGeneratorInput()
 	} else {
 		// A depfile says nothing about the earlier content of an input that has changed since.
 		stamp, inputs := filestamp.ReadStamp(name), a.listInputs(node)
@@ -123,10 +124,12 @@ func (a *outputAudit) judgeOutput(name string) (isCleared bool) {
 	return a.isCleared[name]
 }
 
-func (a *outputAudit) hasWithheldDeclaredInput(edge *ninja.Edge) bool {
-	return slices.ContainsFunc(slices.Concat(edge.Inputs, edge.ImplicitInputs), func(input *ninja.Node) bool {
-		return a.isWithheldInput(a.walk.resolvePath(a.record.directory, input.Path))
-	})
+func (a *outputAudit) hasWithheldGeneratorInput() bool {
+	inputs := a.listInputs(a.generator.Outputs[0])
+	for _, input := range slices.Concat(a.generator.Inputs, a.generator.ImplicitInputs) {
+		inputs = append(inputs, input.Path)
+	}
+	return slices.ContainsFunc(inputs, func(input string) bool { return a.isWithheldInput(a.walk.resolvePath(a.directory, input)) })
 }
 
 func (a *outputAudit) isWithheldInput(name string) bool {
@@ -143,7 +146,7 @@ func (a *outputAudit) listInputs(node *ninja.Node) (inputs []string) {
 		return nil
 	}
 	edge := node.Producer
-	if deps := a.deps.FindRecord(node.Path); deps != nil && deps.GetTime() == filestamp.ReadStamp(ninja.ResolvePath(a.record.directory, node.Path)).ModifiedNs {
+	if deps := a.deps.FindRecord(node.Path); deps != nil && deps.GetTime() == filestamp.ReadStamp(ninja.ResolvePath(a.directory, node.Path)).ModifiedNs {
 		for id := range deps.ListInputs() {
 			inputs = append(inputs, a.deps.Paths[id])
 		}
@@ -156,7 +159,7 @@ func (a *outputAudit) listInputs(node *ninja.Node) (inputs []string) {
 		return nil
 	}
 	for _, input := range slices.Concat(edge.Inputs, edge.ImplicitInputs) {
-		if filestamp.ReadStamp(ninja.ResolvePath(a.record.directory, input.Path)).Exists() {
+		if filestamp.ReadStamp(ninja.ResolvePath(a.directory, input.Path)).Exists() {
 			inputs = append(inputs, input.Path)
 		}
 	}
@@ -167,7 +170,7 @@ func (a *outputAudit) listInputs(node *ninja.Node) (inputs []string) {
 func (a *outputAudit) readInputTime(input string) int64 {
 	timeNs, isKnown := a.inputTimes[input]
 	if !isKnown {
-		name := a.walk.resolvePath(a.record.directory, input)
+		name := a.walk.resolvePath(a.directory, input)
 		stamp := filestamp.ReadStamp(name)
 		if timeNs = stamp.ModifiedNs; !stamp.Exists() || a.isWithheldInput(name) {
 			timeNs = math.MaxInt64

@@ -1,6 +1,7 @@
 package exclusion
 
 import (
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -41,11 +42,11 @@ func parseRuns(text string) (runs []loggedRun) {
 
 // acceptRuns records that the runs in Ninja's log, and the present manifest, need no further period.
 func (s *taintSet) acceptRuns() {
-	if s.logPath == "" {
+	if s.ownLog == nil {
 		return
 	}
-	text, _ := s.readText(s.logPath) // An absent log is empty.
-	entries := []entry{s.getManifestEntry()}
+	text, _ := s.ownLog.readText(s.ownLog.logPath) // An absent log is empty.
+	entries := []entry{s.ownLog.getManifestEntry()}
 	for _, run := range parseRuns(text) {
 		entries = append(entries, run.getEntry(s.record.directory))
 	}
@@ -58,14 +59,22 @@ func (s *taintSet) acceptRuns() {
 	s.record.addEntry(entry{kind: kindAudited, numbers: numberPair{time.Now().Add(-filestamp.FineResolution).UnixNano()}})
 }
 
-func (s *taintSet) getManifestEntry() entry {
-	return entry{kindLogged, getVersion(filestamp.ReadStamp(s.manifestPath)), s.manifestPath}
+// ninjaFiles has the absolute paths of a build directory, and of its manifest and log, which need not exist.
+type ninjaFiles struct{ directory, manifestPath, logPath string }
+
+func (f *ninjaFiles) readText(name string) (string, error) {
+	content, err := os.ReadFile(ninja.ResolvePath(f.directory, name))
+	return string(content), err
+}
+
+func (f *ninjaFiles) getManifestEntry() entry {
+	return entry{kindLogged, getVersion(filestamp.ReadStamp(f.manifestPath)), f.manifestPath}
 }
 
 // dateRun returns a period that contains a.runs[index].
 func (a *outputAudit) dateRun(index int) numberPair {
 	run, logNs := a.runs[index], filestamp.ReadStamp(a.logPath).ModifiedNs
-	stamp, durationNs := filestamp.ReadStamp(ninja.ResolvePath(a.record.directory, run.output)), run.getDurationNs()
+	stamp, durationNs := filestamp.ReadStamp(ninja.ResolvePath(a.directory, run.output)), run.getDurationNs()
 	isLast := a.log.Entries[run.output] == run.LogEntry
 	period := numberPair{a.earliestNs, logNs}
 	switch {
@@ -97,10 +106,10 @@ func (a *outputAudit) dateRun(index int) numberPair {
 // addRunPeriods gives a period to each new run that is not cleared, and reports whether there was one.
 func (a *outputAudit) addRunPeriods() (hasAdded bool) {
 	for index, run := range a.runs {
-		if a.knownRuns[run.getEntry(a.record.directory)] || a.isDated[index] {
+		if a.knownRuns[run.getEntry(a.directory)] || a.isDated[index] {
 			continue
 		}
-		name := a.walk.resolvePath(a.record.directory, run.output)
+		name := a.walk.resolvePath(a.directory, run.output)
 		// The log of a killed client has lines that it has not accepted.
 		if stamp := filestamp.ReadStamp(name); a.isCleared[name] || a.isObserved(name, stamp) && stamp.ChangedNs >= max(a.earliestNs, run.TimeNs) {
 			continue
@@ -110,7 +119,7 @@ func (a *outputAudit) addRunPeriods() (hasAdded bool) {
 	}
 	// Nothing dates the start of a configuration.
 	if stamp := filestamp.ReadStamp(a.manifestPath); !a.hasTaintedConfiguration && a.generator != nil && !a.knownRuns[a.getManifestEntry()] &&
-		!a.isObserved(a.manifestPath, stamp) && a.hasWithheldDeclaredInput(a.generator) {
+		!a.isObserved(a.manifestPath, stamp) && a.hasWithheldGeneratorInput() {
 		a.hasTaintedConfiguration, hasAdded = true, true
 		a.addNewPeriod(numberPair{a.earliestNs, stamp.ChangedNs})
 	}

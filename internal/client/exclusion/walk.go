@@ -22,13 +22,15 @@ type walker struct {
 	listings  map[string]listing
 	// searchedPaths are the external paths without rules below which nested ones have been sought.
 	searchedPaths pathList
+	// deepVersion is Rules.version at the start of the last pass that has entered the excluded directories.
+	deepVersion int64
 }
 
 // listing holds the subdirectories and links of a directory. It is valid while that has stamp and scope.
 type listing struct {
-	stamp              filestamp.Stamp
-	scope              *Scope
-	directories, links []string
+	stamp                                   filestamp.Stamp
+	scope                                   *Scope
+	directories, excludedDirectories, links []string
 }
 
 // walk reads each directory and link once. It is not safe for concurrent use.
@@ -37,10 +39,12 @@ type walk struct {
 	knownScopes map[string]*Scope
 	realPaths   map[string]string
 	isVisited   map[string]bool
+	// entersExcluded makes it seek rules and links in excluded directories too, since a further rule must not release their targets.
+	entersExcluded bool
 }
 
 func (r *Rules) newWalk() *walk {
-	return &walk{r, map[string]*Scope{}, map[string]string{}, map[string]bool{}}
+	return &walk{Rules: r, knownScopes: map[string]*Scope{}, realPaths: map[string]string{}, isVisited: map[string]bool{}}
 }
 
 // AddRoots adds directories of the project, which may have links. The first of all is the build directory.
@@ -65,9 +69,9 @@ func containsAnyPath(directory string, paths []string) bool {
 	return directory == "/" || slices.ContainsFunc(paths, func(name string) bool { return filetree.IsWithin(name, directory) })
 }
 
-// walkNewRules calls Refresh and returns true if an .allstopignore has been found that no complete walk has applied.
+// walkNewRules calls Refresh and returns true if an .allstopignore or a build directory has been found that no complete walk has applied.
 func (r *Rules) walkNewRules() bool {
-	hasNewRules := r.walkedCount.Load() < r.ruleDirectoryCount.Load()
+	hasNewRules := r.walkedCount.Load() < r.ruleDirectoryCount.Load() || r.walkedBuildCount.Load() < int64(len(r.buildDirectories.listPaths()))
 	if hasNewRules {
 		r.Refresh()
 	}
@@ -83,14 +87,20 @@ func (r *Rules) Refresh() {
 		return
 	}
 	r.walker.startTime = time.Now()
-	walkedCount := int(r.walkedCount.Load())
+	walkedCount, buildCount := int(r.walkedCount.Load()), 0
 	// An alias may give rules to a directory that the pass has already visited.
 	for version := int64(-1); version != r.version.Load(); {
 		version = r.version.Load()
 		w := r.newWalk()
+		// Excluded trees can be large, so only a new rule or alias leads into them again.
+		if w.entersExcluded = r.HasRules() && r.walker.deepVersion != version; w.entersExcluded {
+			r.walker.deepVersion = version
+		}
 		for _, root := range r.roots.listPaths() {
+			w.findBuildDirectories(root)
 			w.visitDirectory(root, true)
 		}
+		buildCount = len(r.buildDirectories.listPaths())
 		// Both lists grow during their loops.
 		for index := 0; index < len(r.externalPaths.listPaths()); index++ {
 			w.visitExternalPath(r.externalPaths.listPaths()[index])
@@ -100,43 +110,50 @@ func (r *Rules) Refresh() {
 		}
 	}
 	r.walkedCount.Store(int64(walkedCount))
+	r.walkedBuildCount.Store(int64(buildCount))
 }
 
 func (w *walk) visitExternalPath(name string) {
 	name = w.resolvePath("/", name)
-	if w.findScope(path.Dir(name)).reason != "" || !filestamp.ReadStamp(name).IsDirectory() {
+	if w.findScope(path.Dir(name)).reason != "" && !w.entersExcluded {
 		return
 	}
-	if scope := w.findScope(name); scope.reason != "" || scope.hasRules() {
+	if w.findBuildDirectories(path.Dir(name)); !filestamp.ReadStamp(name).IsDirectory() {
+		return
+	}
+	scope := w.findScope(name)
+	if scope.hasRules() || scope.reason != "" && !w.entersExcluded {
 		w.visitDirectory(name, true)
-	} else if w.walker.searchedPaths.addPath(name) {
+		return
+	}
+	if w.walker.searchedPaths.addPath(name) {
 		w.walkTree(name, true, func(entryPath string) {
 			if path.Base(entryPath) == ignoreFileName {
 				w.findScope(path.Dir(entryPath))
+			} else if slices.Contains(buildMarkers, path.Base(entryPath)) || strings.HasSuffix(entryPath, "/"+recordName) {
+				w.findBuildDirectories(path.Dir(entryPath))
 			}
 		})
 	}
 }
 
 // visitDirectory finds the excluded paths below directory. Unless isUsed is set, directory is only in the tree of a rule, and nothing
-// in the project leads to it. Its mounts are then skipped, and so are the links that no rule matches.
+// in the project leads to it. Its mounts are then skipped, and so are the links that no rule matches. An excluded one skips mounts too.
 func (w *walk) visitDirectory(directory string, isUsed bool) {
 	if w.isVisited[directory] || directory == "/proc" || directory == "/sys" {
 		return
 	}
 	w.isVisited[directory] = true
 	scope := w.findScope(directory)
-	if scope.reason != "" {
+	if scope.reason != "" && (scope.parent == nil || scope.parent.reason == "" || !w.entersExcluded) {
 		w.excludedPaths.Store(directory, nil)
+	}
+	if scope.reason != "" && !w.entersExcluded {
 		return
 	}
 	entries := w.readListing(scope)
 	for _, link := range entries.links {
-		if isUsed || w.FindReason(scope, link, true) != "" || w.FindReason(scope, link, false) != "" {
-			if target := w.followLink(link); isUsed && w.getAlias(target).reason == "" {
-				w.AddExternalPath(target)
-			}
-		}
+		w.visitLink(scope, link, isUsed)
 	}
 	for _, child := range entries.directories {
 		if isUsed || w.isVisited[child] || !isMountPoint(child) {
@@ -145,6 +162,40 @@ func (w *walk) visitDirectory(directory string, isUsed bool) {
 			w.hasSkippedMount.Store(true)
 		}
 	}
+	for index := 0; index < len(entries.excludedDirectories) && w.entersExcluded; index++ {
+		if child := entries.excludedDirectories[index]; !isMountPoint(child) {
+			w.visitDirectory(child, isUsed)
+		}
+	}
+}
+
+func (w *walk) visitLink(scope *Scope, link string, isUsed bool) {
+	isMatched := w.findOwnReason(scope, link, true) != "" || w.findOwnReason(scope, link, false) != ""
+	if !isMatched && (!isUsed || scope.reason != "" && w.leadsIntoMount(link)) {
+		return
+	}
+	switch target := w.followLink(link); {
+	case !isUsed:
+	case scope.reason == "" && w.getAlias(target).reason == "":
+		w.AddExternalPath(target)
+	case w.entersExcluded && !w.isInProject(target) && !w.leadsIntoMount(link):
+		w.visitExternalPath(target)
+	}
+}
+
+// leadsIntoMount reports whether the text of link names a mount that has no root of the project, and so may not respond.
+func (w *walk) leadsIntoMount(link string) bool {
+	text, _ := os.Readlink(link) // A removed link leads to its directory.
+	prefix := path.Dir(link)
+	if path.IsAbs(text) {
+		prefix = "/"
+	}
+	for component := range strings.SplitSeq(text, "/") {
+		if prefix = path.Join(prefix, component); w.knownScopes[prefix] == nil && !containsAnyPath(prefix, w.roots.listPaths()) && isMountPoint(prefix) {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *walk) readListing(scope *Scope) listing {
@@ -154,15 +205,23 @@ func (w *walk) readListing(scope *Scope) listing {
 	}
 	isRacy := result.stamp.IsRacy()
 	entries, err := readDirectory(scope.path)
-	if err != nil {
+	if err != nil && scope.reason == "" {
 		w.addAlias(scope.path, alias{reason: err.Error()}, false)
 	}
 	for _, entry := range entries {
+		if slices.Contains(buildMarkers, entry.Name()) {
+			w.addBuildDirectory(scope.path)
+		}
 		switch name := path.Join(scope.path, entry.Name()); {
 		case entry.Type() == fs.ModeSymlink:
 			result.links = append(result.links, name)
 		case w.FindReason(scope, name, entry.IsDir()) != "":
-			w.excludedPaths.Store(name, nil)
+			if scope.reason == "" {
+				w.excludedPaths.Store(name, nil)
+			}
+			if entry.IsDir() && entry.Name() != ".git" {
+				result.excludedDirectories = append(result.excludedDirectories, name)
+			}
 		case entry.IsDir() && entry.Name() != ".git":
 			result.directories = append(result.directories, name)
 		}
@@ -182,14 +241,15 @@ func readDirectory(directory string) ([]fs.DirEntry, error) {
 	return entries, nil
 }
 
-// walkTree calls visit for the files at or below top that are not excluded. It follows no link.
+// walkTree calls visit for the files at or below top that are not excluded, or all with entersExcluded. It follows no link.
 // skipsMounts keeps it in the file system of top.
 func (w *walk) walkTree(top string, skipsMounts bool, visit func(name string)) {
-	if w.findScope(path.Dir(top)).reason != "" {
+	if w.findScope(path.Dir(top)).reason != "" && !w.entersExcluded {
 		return
 	}
 	_ = filepath.WalkDir(top, func(name string, entry fs.DirEntry, _ error) error { // The function returns no error.
-		switch _, isExcluded := w.excludedPaths.Load(name); {
+		_, isExcluded := w.excludedPaths.Load(name)
+		switch isExcluded = isExcluded && !w.entersExcluded; {
 		case entry == nil:
 		case entry.IsDir() && (isExcluded || entry.Name() == ".git" || skipsMounts && name != top && isMountPoint(name)):
 			return fs.SkipDir
@@ -240,16 +300,20 @@ func (w *walk) followLink(name string) string {
 	scope, target := w.findScope(path.Dir(name)), w.resolvePath(path.Dir(name), text)
 	w.realPaths[name] = target
 	switch {
-	case scope.reason != "":
 	case workspace.IsPrivateName(path.Base(name)):
 		w.excludeTarget(name, target, PrivateReason)
 	case scope.hasRules():
 		stamp := filestamp.ReadStamp(target)
 		mayBeDirectory := stamp.IsDirectory() || !stamp.Exists()
-		if reason := w.FindReason(scope, name, mayBeDirectory); reason == "" && mayBeDirectory {
-			w.rebaseRules(scope, name, target)
-		} else if reason != "" && !w.isLinkFromOtherCheckout(scope, name, target) {
+		reason := w.findOwnReason(scope, name, mayBeDirectory)
+		if reason != "" && w.isLinkFromOtherCheckout(scope, name, target) {
+			break
+		}
+		if reason != "" {
 			w.excludeTarget(name, target, reason)
+		}
+		if mayBeDirectory {
+			w.rebaseRules(scope, name, target)
 		}
 	}
 	return target

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"strings"
 
 	"allstop/internal/base/filestamp"
 	"allstop/internal/base/filetree"
@@ -18,8 +19,8 @@ type inodeID struct{ device, inode uint64 }
 // watchSet learns from the kernel whether any process opens or renames one of a set of inodes, by whichever path.
 type watchSet struct {
 	notifier notifier
-	// statePath is that of stateDirectory, and sharedPath that of the shared records, or "".
-	statePath, sharedPath string
+	// sharedPath is the directory of the shared records, or "".
+	sharedPath string
 	// inodes is keyed by watch descriptor, and descriptors is its inverse.
 	inodes      map[int]inodeID
 	descriptors map[inodeID]int
@@ -30,9 +31,12 @@ type watchSet struct {
 
 // isClientFile reports whether the client itself opens the file during a build. A watch on it would taint every command.
 func (s *watchSet) isClientFile(name string) bool {
-	return filetree.IsWithin(name, s.statePath) || s.sharedPath != "" && filetree.IsWithin(name, s.sharedPath) ||
+	return isStatePath(name) || s.sharedPath != "" && filetree.IsWithin(name, s.sharedPath) ||
 		isNinjaLog(path.Base(name)) || path.Base(name) == ignoreFileName
 }
+
+// isStatePath reports whether name is in the state directory of any build directory.
+func isStatePath(name string) bool { return strings.Contains(name+"/", "/"+stateDirectory+"/") }
 
 func isNinjaLog(baseName string) bool {
 	return slices.Contains([]string{".ninja_log", ".ninja_deps", ".ninja_lock"}, baseName)

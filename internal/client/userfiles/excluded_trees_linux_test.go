@@ -95,14 +95,6 @@ func TestCheckoutInAnExcludedTreeDoesNotExcludeTheProject(t *testing.T) {
 	require.True(t, server.CanSendFile(directory+"/project/a.h"))
 }
 
-func TestCheckoutInAnExcludedTreeWithRulesDoesNotExcludeTheProject(t *testing.T) {
-	directory := t.TempDir()
-	server := startWithExcludedLink(t, directory, map[string]string{
-		"shared/.allstopignore": "*.csv\n", "shared/other/.allstopignore": "*.h\n", "shared/other/upstream": "-> ../../project",
-	})
-	require.True(t, server.CanSendFile(directory+"/project/a.h"))
-}
-
 // canSendWithLocalLinks reports whether the file name can be sent if rules apply to a project whose directory local has links to directories.
 func canSendWithLocalLinks(t *testing.T, rules, name string) bool {
 	directory := t.TempDir()
@@ -117,21 +109,23 @@ func canSendWithLocalLinks(t *testing.T, rules, name string) bool {
 	return server.CanSendFile(directory + "/" + name)
 }
 
-func TestLinkInAnExcludedDirectoryDoesNotOverrideANegation(t *testing.T) {
+func TestLinkInAnExcludedDirectoryCountsAsElsewhere(t *testing.T) {
 	for rules, expected := range map[string]bool{
-		"config.h\n!/addon/config.h":       true,
+		"config.h\n!/addon/config.h":       false,
 		"config.h":                         false,
 		"config.h\n!/local/addon/config.h": false,
-		"**/config.h\n!/addon/config.h":    true,
+		"**/config.h\n!/addon/config.h":    false,
 		"**/addon/config.h":                false,
+		"other.h":                          true,
 	} {
+		require.Equal(t, expected, canSendWithLocalLinks(t, rules, "project/addon/config.h"), rules)
 		require.Equal(t, expected, canSendWithLocalLinks(t, "local/\n"+rules, "project/addon/config.h"), rules)
 	}
 }
 
-func TestLinkInAnExcludedDirectoryDoesNotExcludeAnExternalLibrary(t *testing.T) {
+func TestLinkInAnExcludedDirectoryExcludesALibraryOnlyByAnotherRule(t *testing.T) {
 	require.True(t, canSendWithLocalLinks(t, "/local/\n", "project-sdk/libsdk.a"))
-	require.True(t, canSendWithLocalLinks(t, "/local/\n*.a\n", "project-sdk/libsdk.a"))
+	require.False(t, canSendWithLocalLinks(t, "/local/\n*.a\n", "project-sdk/libsdk.a"))
 }
 
 func TestUnlistableDirectoryBehindAnExcludedDirectoryDoesNotWithholdTheProject(t *testing.T) {
@@ -163,14 +157,14 @@ func TestScanCostOfAnExcludedDirectoryIsIndependentOfTheRuleCount(t *testing.T) 
 	require.True(t, countAllocations(300) < 2*countAllocations(1))
 }
 
-func TestRulesAndLinksInAnExcludedDirectoryDoNotCount(t *testing.T) {
-	for rule, isSent := range map[string]bool{"": false, "/vendor/sdk": true, "/vendor/": true, "/vendor/sdk/a/": true} {
+func TestRulesAndLinksInAnExcludedDirectoryCount(t *testing.T) {
+	for _, rule := range []string{"", "/vendor/sdk", "/vendor/", "/vendor/sdk/a/"} {
 		directory := t.TempDir()
 		writeTree(t, directory, map[string]string{
 			"project/.allstopignore": rule, "project/a.h": "", "project/vendor/sdk": "-> ../../sdk", "sdk/.allstopignore": "link.h\n", "sdk/a/link.h": "-> ../../project/a.h",
 		})
 		server := startServer(t, Config{Roots: []string{directory + "/project"}})
-		require.Equal(t, isSent, server.CanSendFile(directory+"/project/a.h"), rule)
+		require.False(t, server.CanSendFile(directory+"/project/a.h"), rule)
 		require.False(t, server.CanSendFile(directory+"/project/vendor/sdk/a/link.h"), rule)
 	}
 }

@@ -11,7 +11,7 @@ import (
 type RuleSearch struct {
 	tracker *exclusion.Tracker
 	policy  *policy
-	// isRead is the set of the directories that ReadLinkedRules has had.
+	// isRead is the set of the directories that FindBuildDirectories has had.
 	isRead map[string]bool
 }
 
@@ -30,7 +30,7 @@ func (s *RuleSearch) SearchPath(name string, includesNested bool) {
 	}
 	for directory := path.Clean(resolveDirectory(name) + "/"); !s.isRead[directory]; directory = path.Dir(directory) {
 		s.isRead[directory] = true
-		s.tracker.ReadLinkedRules(directory)
+		s.tracker.FindBuildDirectories(directory)
 	}
 }
 

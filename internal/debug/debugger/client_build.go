@@ -122,7 +122,7 @@ func runTests(ctx context.Context, submission client.Submission, config poolsess
 		}
 	}
 	submission.Tests.Pattern = cmp.Or(submission.Tests.Pattern, strings.Join(submission.Targets, "|"))
-	suite, err := testsuite.LoadSuite(ctx, testsuite.Selection{Directory: submission.File, TestSelection: submission.Tests})
+	suite, err := remotesuite.LoadSuite(ctx, testsuite.Selection{Directory: submission.File, TestSelection: submission.Tests}, config.Workspaces)
 	if err != nil {
 		return &client.ProgramError{Err: err}
 	}

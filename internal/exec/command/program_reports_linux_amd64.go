@@ -21,12 +21,14 @@ type programReporter struct {
 	// tracings has the ProgramHandling.Tracing for each tid for which that is not TraceCallsIfNeeded.
 	tracings       map[int]CallTracing
 	hasTracedOpens bool
-	substitutions  substitutionSet
-	pathBuffer     [unix.PathMax]byte
+	// callCounts has the number of stops of each tid with TraceOpens.
+	callCounts    map[int]int
+	substitutions substitutionSet
+	pathBuffer    [unix.PathMax]byte
 }
 
 func newProgramReporter(observer ProgramObserver, tracer *tracing.Tracer) *programReporter {
-	return &programReporter{observer: observer, tracings: map[int]CallTracing{}, substitutions: substitutionSet{tracer: tracer, pending: map[int]*substitution{}, isDeclined: map[int]bool{}}}
+	return &programReporter{observer: observer, tracings: map[int]CallTracing{}, callCounts: map[int]int{}, substitutions: substitutionSet{tracer: tracer, pending: map[int]*substitution{}, isDeclined: map[int]bool{}}}
 }
 
 func (r *programReporter) followsSystemCalls(tid int) bool {
@@ -59,11 +61,20 @@ func splitStrings(text []byte) []string {
 // forgetThread takes each thread that exits or is released.
 func (r *programReporter) forgetThread(tid int) {
 	delete(r.tracings, tid)
+	delete(r.callCounts, tid)
 	r.substitutions.removeThread(tid)
 }
 
 // handleCall takes each stop at a system call, and returns the observer's task. isHandled is clear if the watcher must examine the call.
 func (r *programReporter) handleCall(tid int, call tracing.SystemCall, isKnown bool) (task func(), isHandled bool) {
+	if r.tracings[tid] == TraceOpens {
+		// The builtin read of a shell makes one call for each byte.
+		if r.callCounts[tid]++; r.callCounts[tid] > maxFollowedCallCount {
+			r.reportUnobservable(errors.New("a shell has made too many system calls to be followed"))
+			r.tracings[tid] = TraceNoCalls
+			return nil, true
+		}
+	}
 	if isKnown && r.reportsPaths(tid) {
 		return r.reportPath(tid, call), true
 	}

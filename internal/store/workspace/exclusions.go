@@ -42,6 +42,22 @@ func (e Exclusions) mapRuleLists(convert func([]ignoreRule) []ignoreRule) Exclus
 	return result
 }
 
+// RemoveWildcardFor returns e without a rule such as a/** that excludes directory. It stands for that directory, and names none of its links.
+func (e Exclusions) RemoveWildcardFor(directory string) Exclusions {
+	isWildcard := func(rule ignoreRule) bool {
+		return rule.isAnchored && !rule.isNegated && len(rule.pattern) > 0 && rule.pattern[len(rule.pattern)-1].kind == tokenAnyText
+	}
+	if !slices.ContainsFunc(e.rules, isWildcard) && len(e.mergedRules) == 0 {
+		return e
+	}
+	return e.mapRuleLists(func(rules []ignoreRule) []ignoreRule {
+		if rule, _ := findRules(rules, directory, true); rule != nil && isWildcard(*rule) {
+			return slices.DeleteFunc(slices.Clone(rules), func(other ignoreRule) bool { return isSameRule(other, *rule) })
+		}
+		return rules
+	})
+}
+
 // ReadIgnoreStamp returns the stamp of the .allstopignore in directory, or that of its target if it is a link that has one.
 func ReadIgnoreStamp(directory string) filestamp.Stamp {
 	path := strings.TrimSuffix(directory, "/") + "/" + allstopIgnoreName

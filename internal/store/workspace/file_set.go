@@ -34,9 +34,12 @@ type FileSet struct {
 	warnings        []string
 }
 
+// Filter returns those of the absolute paths of files that must be left out. omittedDirectories are those that the scan of root has not entered.
+type Filter func(root string, files, omittedDirectories []string) (withheld []string)
+
 // ScanDirectory lists and hashes the files below directory. It checks the limits before it hashes.
-func ScanDirectory(directory string) (*FileSet, error) {
-	fileSet, err := scanDirectory(directory, scanLimits{limits.WorkspaceFileCount, limits.WorkspaceSize})
+func ScanDirectory(directory string, filters ...Filter) (*FileSet, error) {
+	fileSet, err := scanDirectory(directory, scanLimits{limits.WorkspaceFileCount, limits.WorkspaceSize}, filters...)
 	if err != nil {
 		return nil, fmt.Errorf("scan workspace %s: %w", directory, err)
 	}

@@ -15,6 +15,7 @@ type Reason int
 const (
 	reasonNone Reason = iota
 	ReasonCredential
+	ReasonDerived
 	ReasonOutsideLink
 	ReasonBrokenLink
 	ReasonOmittedTarget
@@ -31,6 +32,7 @@ const (
 
 var reasonTexts = map[Reason]string{
 	ReasonCredential:    "looks like a credential; to upload it, track it in Git or add !PATH to " + allstopIgnoreName,
+	ReasonDerived:       "may derive from an excluded file; to upload it, add !PATH to " + allstopIgnoreName,
 	ReasonOutsideLink:   "link that leads outside the workspace",
 	ReasonBrokenLink:    "broken link",
 	ReasonOmittedTarget: "link to something that is left out or empty",

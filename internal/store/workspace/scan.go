@@ -50,7 +50,7 @@ type scanner struct {
 	totalSize  int64
 }
 
-func scanDirectory(directory string, bounds scanLimits) (*FileSet, error) {
+func scanDirectory(directory string, bounds scanLimits, filters ...Filter) (*FileSet, error) {
 	directory, err := filetree.ResolveRealPath(directory)
 	if err != nil {
 		return nil, err
@@ -68,6 +68,9 @@ func scanDirectory(directory string, bounds scanLimits) (*FileSet, error) {
 	if fileSet.regularFiles, err = s.hashCandidates(); err != nil {
 		return nil, err
 	}
+	for _, filter := range filters {
+		fileSet.regularFiles = s.applyFilter(filter, fileSet.regularFiles)
+	}
 	if fileSet.files, err = s.addLinks(fileSet.regularFiles); err != nil {
 		return nil, err
 	}
@@ -75,6 +78,30 @@ func scanDirectory(directory string, bounds scanLimits) (*FileSet, error) {
 	fileSet.omissions, fileSet.warnings = s.omissions, s.warnings
 	fileSet.encodedManifest, err = filetree.EncodeWorkspaceManifest(fileSet.files)
 	return fileSet, err
+}
+
+// applyFilter follows the hashing, so its verdict is never older than the content that can be uploaded.
+func (s *scanner) applyFilter(filter Filter, files []*pb.WorkspaceFile) []*pb.WorkspaceFile {
+	var names, omittedDirectories []string
+	for _, file := range files {
+		names = append(names, s.getAbsolutePath(file.Path))
+	}
+	for _, omission := range s.omissions {
+		if strings.HasSuffix(omission.Path, "/") {
+			omittedDirectories = append(omittedDirectories, s.getAbsolutePath(omission.Path))
+		}
+	}
+	isWithheld := map[string]bool{}
+	for _, name := range filter(s.root.Name(), names, omittedDirectories) {
+		isWithheld[name] = true
+	}
+	return slices.DeleteFunc(files, func(file *pb.WorkspaceFile) bool {
+		isOmitted := isWithheld[s.getAbsolutePath(file.Path)]
+		if isOmitted {
+			s.omitPath(file.Path, false, ReasonDerived)
+		}
+		return isOmitted
+	})
 }
 
 // ignoreDeletion accepts that a file which was listed is gone, as editors' temporary files often are.

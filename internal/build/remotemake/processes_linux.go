@@ -3,6 +3,7 @@ package remotemake
 import (
 	"bytes"
 	"os"
+	"syscall"
 
 	"allstop/internal/exec/command/kernel"
 )
@@ -31,4 +32,9 @@ func isBlocked(thread kernel.ThreadStatus, hasLiveChild bool) bool {
 	function, _ := kernel.ReadFile(thread.GetPath() + "wchan") // It is 0 for a thread that has woken.
 	isAwaitingExitedChild := bytes.Equal(function, []byte("do_wait")) && !hasLiveChild
 	return len(function) > 1 && !isAwaitingExitedChild && !bytes.Contains(function, []byte("nanosleep")) && !bytes.Contains(function, []byte("pause"))
+}
+
+// newChildAttributes sends SIGTERM to a child at the death of this process.
+func newChildAttributes() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 }

@@ -1,0 +1,25 @@
+package remotesuite
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestMaskedValueIsSentInsideNoOther(t *testing.T) {
+	environment := newNodeEnvironment([]string{
+		"TOKEN=the secret", `MAKEFLAGS= -- TOKEN=the\ secret`, "CFLAGS=-DKEY='the secret'", "BRANCH=main", "CXXFLAGS=-Dmain=start", "GDM_LANG=en_US.UTF-8", "LANG=en_US.UTF-8",
+	}, nil)
+	require.NotContains(t, strings.Join(append(environment.private, environment.tools...), " "), "secret")
+	require.Equal(t, []string{"BRANCH", "CFLAGS", "GDM_LANG", "MAKEFLAGS", "TOKEN"}, environment.maskedNames)
+	require.Empty(t, environment.localReason)
+
+	entries, names := environment.maskedValues.maskTestEntries([]string{"BRANCH=main-2", "HEADER=Bearer the secret", "OTHER=main"})
+	require.Equal(t, []string{"BRANCH=" + maskedValue, "HEADER=" + maskedValue, "OTHER=main"}, entries)
+	require.Equal(t, []string{"BRANCH", "HEADER"}, names)
+
+	environment = newNodeEnvironment([]string{"TOKEN=the-secret", "PYTEST_ADDOPTS=--token=the-secret"}, nil)
+	require.NotContains(t, strings.Join(environment.tools, " "), "secret")
+	require.Contains(t, environment.localReason, "PYTEST_ADDOPTS")
+}
