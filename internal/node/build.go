@@ -69,6 +69,8 @@ type build struct {
 
 	commands *command.Group
 	executor *executor.Executor
+	// workspace is nil until the first assignment.
+	workspace *workspace.Index
 	// crashedThreads and omittedCrashCount are as in pb.NodeDump.
 	crashedThreads    []*pb.ThreadRecording
 	omittedCrashCount uint32
@@ -213,6 +215,7 @@ func (b *build) applyAssignment(assignment *pb.Assignment) {
 			// The executor keeps the index, which therefore must not refer to b.
 			artifacts, ctx, id, manifest := b.node.artifacts, b.ctx, b.id, b.source.Workspace
 			index := workspace.NewIndex(func() ([]byte, error) { return artifacts.ReadArtifact(ctx, id, manifest) })
+			b.workspace = index
 			b.commands.SetUser(b.source.Owner, assignment.IsLowPriority)
 			b.executor.SetSubmission(b.source.Owner, index)
 			go b.loadProgram(index)

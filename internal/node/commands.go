@@ -146,6 +146,21 @@ func (t *threadRun) fitsEveryCandidate() bool {
 		!slices.ContainsFunc(t.listCandidateNodes(), func(node *pb.NodeRecord) bool { return !executor.FitsNode(node, request) })
 }
 
+// roundUpRequest returns the largest request that fits the same of nodes as request, which must fit one. Each distinct
+// selector gets shards of its own, so their number must depend on the sizes of the nodes, and not on those of the commands.
+func roundUpRequest(request *pb.CommandRequest, nodes []*pb.NodeRecord) *pb.CommandRequest {
+	rounded := &pb.CommandRequest{Cpus: math.MaxUint32, MemoryMib: math.MaxUint32}
+	for _, node := range nodes {
+		if executor.FitsNode(node, request) {
+			rounded.Cpus, rounded.MemoryMib = min(rounded.Cpus, node.Slots), min(rounded.MemoryMib, node.MemoryMib)
+		}
+	}
+	if request.MemoryMib == 0 {
+		rounded.MemoryMib = 0
+	}
+	return rounded
+}
+
 // moveToLargerNode handles a command that is too large for this node. It returns errInterrupted if t moves, and otherwise why it cannot.
 func (t *threadRun) moveToLargerNode(request *pb.CommandRequest) error {
 	self := t.build.node.record
@@ -168,7 +183,7 @@ func (t *threadRun) moveToLargerNode(request *pb.CommandRequest) error {
 	if largest := t.getLargestRequest(); slices.ContainsFunc(candidates, func(node *pb.NodeRecord) bool { return executor.FitsNode(node, largest) }) {
 		request = largest
 	}
-	target, err := t.takePlacement(shard.RequireResources(t.getSelector(), request))
+	target, err := t.takePlacement(shard.RequireResources(t.getSelector(), roundUpRequest(request, candidates)))
 	if err != nil {
 		return fmt.Errorf("%s; %w", problem, err)
 	}

@@ -31,7 +31,8 @@ type suspension struct {
 func (b *build) SuspendThreads() (resume func()) {
 	resumed := make(chan struct{})
 	b.runLocked(func() {
-		b.suspension.resumed = resumed
+		// The next request for messages builds their index again, so that fails no build.
+		b.suspension.resumed, b.pendingMessages = resumed, nil
 		b.updateShardAdmission()
 	})
 	return func() {
@@ -102,6 +103,7 @@ func (b *build) MeasureMemory(sizeLimit int) *heaplimit.BuildCharge {
 	threads := map[*thread]heaplimit.ThreadCharge{}
 	b.runLocked(func() {
 		program, stateSize, threadCount = b.program, b.shards.estimateMemory(), len(b.threads)
+		charge.Size += b.workspace.EstimateMemory() + b.source.SizeVT() + b.breakpoints.SizeVT()
 		for _, t := range b.threads {
 			charge.Size += threadOverhead + goroutineOverhead*toCount(t.task.HasStarted())
 			if t.interpreter == nil || t.task.GetStatus() == scheduler.Active && !t.isReplaySuspended {

@@ -16,7 +16,7 @@ import (
 // pendingMessages holds the messages of the shards in one report. Its methods need no lock of the build.
 type pendingMessages struct {
 	// resident holds the messages that are in memory, in the order of snapshot.CompareMessages.
-	resident  []*pb.PendingMessage
+	resident  *shard.MessageIndex
 	mailboxes []*shard.SpilledMailbox
 	store     tieredlog.Store
 
@@ -43,12 +43,13 @@ func (m spilledMessage) newHeader() *pb.PendingMessage {
 func (b *build) readMessages(read func(*pendingMessages), finish func()) {
 	if b.pendingMessages == nil {
 		messages := &pendingMessages{store: b.segments}
+		var reported []*shard.Shard
 		for _, host := range b.shards.hosts {
 			if host.isReported {
-				messages.resident, messages.mailboxes = host.shard.AppendMessages(messages.resident), host.shard.AppendSpilledMailboxes(messages.mailboxes)
+				reported, messages.mailboxes = append(reported, host.shard), host.shard.AppendSpilledMailboxes(messages.mailboxes)
 			}
 		}
-		slices.SortFunc(messages.resident, snapshot.CompareMessages)
+		messages.resident = shard.NewMessageIndex(reported...)
 		b.pendingMessages = messages
 	}
 	messages := b.pendingMessages
@@ -65,7 +66,7 @@ func (b *build) readMessages(read func(*pendingMessages), finish func()) {
 
 // readPage is snapshot.SelectPage for the resident and the spilled messages together.
 func (p *pendingMessages) readPage(filter *pb.MessageFilter) *pb.NodeResponse {
-	page, hasMore := snapshot.SelectPage(p.resident, filter)
+	page, hasMore := snapshot.SelectPageFunc(p.resident.CountMessages(), p.resident.DescribeMessage, filter)
 	spilled, hasMoreSpilled, err := p.readSpilledPage(filter)
 	if err != nil {
 		return &pb.NodeResponse{Error: fmt.Sprintf("read the spilled messages of a restarted thread: %v", err)}

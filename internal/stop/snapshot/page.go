@@ -42,9 +42,14 @@ func (p *Page) AddMessage(message *pb.PendingMessage) {
 
 // SelectPage returns the page of a holder's sorted messages that filter asks for.
 func SelectPage(messages []*pb.PendingMessage, filter *pb.MessageFilter) (selected []*pb.PendingMessage, hasMore bool) {
+	return SelectPageFunc(len(messages), func(index int) *pb.PendingMessage { return messages[index] }, filter)
+}
+
+// SelectPageFunc is SelectPage for messageCount messages that getMessage creates on demand.
+func SelectPageFunc(messageCount int, getMessage func(index int) *pb.PendingMessage, filter *pb.MessageFilter) (selected []*pb.PendingMessage, hasMore bool) {
 	page := Page{Filter: filter}
-	start := sort.Search(len(messages), func(index int) bool { return page.IsAfterStart(messages[index]) })
-	for _, message := range messages[start:] {
+	for index := sort.Search(messageCount, func(index int) bool { return page.IsAfterStart(getMessage(index)) }); index < messageCount; index++ {
+		message := getMessage(index)
 		if !page.MatchesFilter(message) {
 			continue
 		}

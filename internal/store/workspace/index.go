@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/bmatcuk/doublestar/v4"
 
@@ -21,6 +22,19 @@ type Index struct {
 	// readManifest is nil once files is set.
 	readManifest func() ([]byte, error)
 	files        []*pb.WorkspaceFile
+	// memorySize is read without mutex, which a download holds.
+	memorySize atomic.Int64
+}
+
+// fileOverhead approximates the memory of a decoded file, in addition to its encoding.
+const fileOverhead = 224
+
+// EstimateMemory returns the size of the files that the index has loaded. It never blocks, and i may be nil.
+func (i *Index) EstimateMemory() int {
+	if i == nil {
+		return 0
+	}
+	return int(i.memorySize.Load())
 }
 
 // NewIndex returns an Index that calls readManifest on first use, and again after a failure.
@@ -90,6 +104,7 @@ func (i *Index) ListFiles() ([]*pb.WorkspaceFile, error) {
 			return nil, fmt.Errorf("decode workspace manifest: %w", err)
 		}
 		i.readManifest = nil
+		i.memorySize.Store(int64(len(encoded) + len(i.files)*fileOverhead))
 	}
 	return i.files, nil
 }

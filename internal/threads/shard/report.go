@@ -40,21 +40,6 @@ func (l messageLocation) describeMessage(message *pb.ThreadMessage) *pb.PendingM
 	}
 }
 
-// AppendMessages appends the messages in mailboxes and outboxes that are in memory.
-func (s *Shard) AppendMessages(messages []*pb.PendingMessage) []*pb.PendingMessage {
-	s.visitMailboxes(func(thread *pb.ThreadImage, location messageLocation) {
-		for _, message := range thread.Mailbox {
-			messages = append(messages, location.describeMessage(message))
-		}
-	})
-	s.visitOutboxes(func(envelope *pb.Envelope, location messageLocation) {
-		if message := envelope.GetMessage(); message != nil {
-			messages = append(messages, location.describeMessage(message))
-		}
-	})
-	return messages
-}
-
 // visitMailboxes visits the threads of the shard, and those in its outboxes.
 func (s *Shard) visitMailboxes(visit func(*pb.ThreadImage, messageLocation)) {
 	for id, thread := range s.state.threads {

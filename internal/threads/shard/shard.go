@@ -37,6 +37,8 @@ type Shard struct {
 	bufferSize int
 	// joiners maps a thread to the sets that wait for its result.
 	joiners map[ids.Thread][]*WaitSet
+	// waitMemberCount is the number of members of all sets that are not closed.
+	waitMemberCount int
 
 	// open is the gate. A closed shard accepts, acknowledges and releases no envelope.
 	open bool

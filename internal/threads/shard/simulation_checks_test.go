@@ -98,7 +98,9 @@ func (w *simulation) listThreadsAndEnvelopes() (threads map[uint32]*pb.ThreadIma
 func (w *simulation) checkPendingMessages(threads map[uint32]*pb.ThreadImage) {
 	pendingNumbers := map[channelID][]uint32{}
 	for _, owner := range w.owners {
-		for _, message := range owner.shard.AppendMessages(nil) {
+		messages := NewMessageIndex(owner.shard)
+		for index := range messages.CountMessages() {
+			message := messages.DescribeMessage(index)
 			if !message.InFlight || message.LinkSequence > getCounter(w.owners[message.ToShard].report.Accepted, message.FromShard) {
 				channel := channelID{message.From, message.To}
 				pendingNumbers[channel] = append(pendingNumbers[channel], getMessageNumber(message.Value))

@@ -6,6 +6,9 @@ import "allstop/internal/base/pb"
 const (
 	messageOverhead  = 256
 	mapEntryOverhead = 64
+	// linkOverhead covers a pb.LinkImage and a peer. waitMemberOverhead covers a waitMember, its handle, and its entries in maps and lists.
+	linkOverhead       = 256
+	waitMemberOverhead = 160
 )
 
 // EstimateMemory returns the approximate size of the shard in bytes. It takes time proportional to its threads and messages.
@@ -38,5 +41,6 @@ func (s *Shard) EstimateMemory() int {
 		addEnvelopes(s.peers[index].inbox)
 	}
 	// The event log holds a second copy, as an image or as records, until the backups have it.
-	return 2*encodedSize + messageCount*messageOverhead + entryCount*mapEntryOverhead
+	return 2*encodedSize + messageCount*messageOverhead + entryCount*mapEntryOverhead +
+		max(len(state.links), len(s.peers))*linkOverhead + s.waitMemberCount*waitMemberOverhead
 }

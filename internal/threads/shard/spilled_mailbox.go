@@ -27,7 +27,7 @@ func newSpilledMailbox(redo *pb.Redo, location messageLocation) *SpilledMailbox 
 	return &SpilledMailbox{tieredlog.TruncateLog(redo.Steps, tieredlog.GetSize(redo.Steps)), max(redo.Offset, redo.EffectOffset), location}
 }
 
-// AppendSpilledMailboxes appends the mailboxes whose messages AppendMessages omits.
+// AppendSpilledMailboxes appends the mailboxes whose messages a MessageIndex omits.
 func (s *Shard) AppendSpilledMailboxes(mailboxes []*SpilledMailbox) []*SpilledMailbox {
 	s.visitMailboxes(func(thread *pb.ThreadImage, location messageLocation) {
 		if thread.Redo.GetMessageCount() > 0 {

@@ -43,6 +43,7 @@ func (s *WaitSet) AddMember(ref *pb.ThreadRef) {
 	if s.members[id] == nil {
 		s.members[id] = &waitMember{ref: ref}
 		s.unwatched = append(s.unwatched, s.members[id])
+		s.shard.waitMemberCount++
 	}
 	s.members[id].count++
 }
@@ -51,6 +52,7 @@ func (s *WaitSet) AddMember(ref *pb.ThreadRef) {
 func (s *WaitSet) RemoveMember(id ids.Thread) {
 	if s.members[id].count--; s.members[id].count == 0 {
 		delete(s.members, id)
+		s.shard.waitMemberCount--
 		delete(s.unanswered, id)
 		s.unwatchMember(id)
 	}
@@ -62,6 +64,8 @@ func (s *WaitSet) Close() {
 		for id := range s.members {
 			s.unwatchMember(id)
 		}
+		s.shard.waitMemberCount -= len(s.members)
+		clear(s.members)
 	}
 }
 
