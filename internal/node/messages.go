@@ -18,6 +18,9 @@ import (
 // maxEarlyBatchSize bounds the batches kept for shards that are not open yet. Their senders retransmit the others.
 const maxEarlyBatchSize = 32 << 20
 
+// maxUnknownShardCount bounds how far the shards in a batch may be ahead of this node's table. Its sender retransmits a discarded batch.
+const maxUnknownShardCount = 4096
+
 // minReservedMessageSize is the size from which receive_message reserves memory for a message.
 const minReservedMessageSize = 2 << 20
 
@@ -70,7 +73,9 @@ func (n *node) handleBatch(from mesh.Sender, frame []byte) {
 // receivePeerBatch discards the batches of a shard's previous owner, whose clock keeps running during a stop once it has left the
 // build. The present owner retransmits their envelopes, because only committed ones are sent.
 func (s *shardSet) receivePeerBatch(sender ids.Node, batch *pb.EnvelopeBatch) {
-	if !s.previousOwners[shardOwner{ids.Shard(batch.FromShard), sender}] {
+	if err := shard.ValidateBatch(batch, uint32(len(s.table))+maxUnknownShardCount); err != nil {
+		slog.Warn("discarded an invalid envelope batch", "build", s.build, "from", sender, "error", err)
+	} else if !s.previousOwners[shardOwner{ids.Shard(batch.FromShard), sender}] {
 		s.receiveBatch(batch)
 	}
 }

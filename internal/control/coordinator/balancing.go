@@ -13,6 +13,9 @@ import (
 // reservationTimeout is how long a slot stays reserved for a thread that was ordered to move to it.
 const reservationTimeout = 200 * time.Millisecond
 
+// maxCountedSlotCount bounds the slots of one node that count in a placement, whose time is proportional to them.
+const maxCountedSlotCount = 4096
+
 // slotTable is a build's view of the CPU slots of its nodes. It decides which waiting threads move where, and has no I/O.
 //
 // A node sends a pb.SlotStatus when a command of this build starts or ends. Its
@@ -26,10 +29,11 @@ type slotTable struct {
 
 // countFreeSlots returns the number of slots that a build with that priority would get at once.
 func countFreeSlots(free *pb.FreeSlots, isLowPriority bool) uint32 {
+	count := min(free.GetCount(), maxCountedSlotCount)
 	if isLowPriority {
-		return free.GetCount()
+		return count
 	}
-	return free.GetCount() + free.GetYieldableCount()
+	return count + min(free.GetYieldableCount(), maxCountedSlotCount)
 }
 
 // nodeSlots is the last slot status of a node, adjusted for the moves that were ordered since.

@@ -217,7 +217,9 @@ func (c *Coordinator) handleClientFrame(frame *pb.NodeFrame) {
 	if frame.Term != c.record.Term {
 		return
 	}
-	if answer := frame.GetClientAnswer(); answer == nil {
+	if err := validateClientFrame(frame); err != nil {
+		c.failBuild("the client has sent an invalid frame: " + err.Error())
+	} else if answer := frame.GetClientAnswer(); answer == nil {
 		c.loop.PostEvent(eventloop.Control, func() { c.applyClientFrame(frame) })
 	} else if request, isPending := c.client.takeRequest(answer.Id); isPending {
 		request.handleAnswer(answer)

@@ -117,7 +117,7 @@ func (p *plan) placeThreads(selector map[string]string, count int) (placements [
 // slots, rounded down to a multiple of the smallest slot count. It overwrites shards.
 func (p *plan) repeatBySlots(shards []uint32) (rotation []uint32) {
 	countSlots := func(id uint32) uint32 {
-		return max(p.nodes.findStatus(p.shards[id].Current.GetOwner()).GetRecord().GetSlots(), 1)
+		return min(max(p.nodes.findStatus(p.shards[id].Current.GetOwner()).GetRecord().GetSlots(), 1), maxCountedSlotCount)
 	}
 	minSlotCount := countSlots(slices.MinFunc(shards, func(left, right uint32) int { return cmp.Compare(countSlots(left), countSlots(right)) }))
 	for slotCount := 2 * minSlotCount; len(shards) > 0; slotCount += minSlotCount {

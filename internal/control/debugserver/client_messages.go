@@ -11,12 +11,32 @@ import (
 // The message of a logpoint on the client is in no log. The client repeats its request to each new coordinator until it has an
 // answer, and gets that only once the session of the logpoint has confirmed the message or has ended. So no failure loses one.
 
-// addClientMessage also takes the repetition of a request.
+const (
+	// maxClientMessageCount and maxClientMessageSize bound the messages that wait for their confirmation. Each holds one native thread on the client.
+	maxClientMessageCount = 4096
+	maxClientMessageSize  = maxQueueSize / 2
+)
+
+// addClientMessage also takes the repetition of a request. Beyond the limits, the oldest message has been sent but is awaited no longer.
 func (s *Server) addClientMessage(request *pb.HitCountRequest) {
-	if !slices.ContainsFunc(s.clientMessages, func(known *pb.HitCountRequest) bool { return known.Id == request.Id }) {
-		s.clientMessages = append(s.clientMessages, request)
-		s.sendClientMessages(request)
+	if s.isClientMessageAwaited(request.Id) {
+		return
 	}
+	s.clientMessages = append(s.clientMessages, request)
+	s.sendClientMessages(request)
+	size := 0
+	for _, message := range s.clientMessages {
+		size += len(message.SealedMessage)
+	}
+	for len(s.clientMessages) > maxClientMessageCount || size > maxClientMessageSize {
+		size -= len(s.clientMessages[0].SealedMessage)
+		s.answerRequest(ids.ClientNode, s.clientMessages[0], false)
+		s.clientMessages = slices.Delete(s.clientMessages, 0, 1)
+	}
+}
+
+func (s *Server) isClientMessageAwaited(id uint64) bool {
+	return slices.ContainsFunc(s.clientMessages, func(message *pb.HitCountRequest) bool { return message.Id == id })
 }
 
 // sendClientMessages may repeat messages, since a session drops a repetition by its sequence.

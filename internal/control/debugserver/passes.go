@@ -17,6 +17,9 @@ const (
 	// committed. That is one for each of limits.LiveThreadCount threads, and those in the backlog of its event log, which is smaller.
 	keptOrdinalCount = 1 << 22
 	bitsPerWord      = 64
+	// maxWaitingRequestSize bounds the memory of the client's requests that wait for the counts of an earlier term. Each holds one native thread.
+	maxWaitingRequestSize = 64 << 20
+	requestOverhead       = 128
 )
 
 // shardPasses are the passes of one breakpoint in one shard.
@@ -62,6 +65,16 @@ func (s *Server) AddPassCounts(events *pb.ShardEvents) {
 	}
 }
 
+// addHitCountRequest discards a request for a shard that does not exist, and those of the client beyond maxWaitingRequestSize.
+func (s *Server) addHitCountRequest(node ids.Node, request *pb.HitCountRequest) {
+	if node == ids.ClientNode {
+		s.waitingRequestSize += requestOverhead + len(request.SealedMessage)
+	}
+	if node == ids.ClientNode && s.waitingRequestSize <= maxWaitingRequestSize || node != ids.ClientNode && int(request.Shard) < s.CountShards() {
+		s.hitCountRequests = append(s.hitCountRequests, hitCountRequest{node, request})
+	}
+}
+
 // answerHitCounts answers the waiting requests, unless the passes of a shard or of the client are still unknown.
 func (s *Server) answerHitCounts() {
 	if s.HasUnlistedShards() || s.IsClientUnprobed() {
@@ -75,7 +88,7 @@ func (s *Server) answerHitCounts() {
 			s.answerRequest(waiting.node, request, breakpoint != nil && breakpoint.countPass(request.Shard, request.Ordinal))
 		}
 	}
-	s.hitCountRequests = nil
+	s.hitCountRequests, s.waitingRequestSize = nil, 0
 	s.answerClientMessages(func(request *pb.HitCountRequest) bool { return !s.hasLogpointSession(request.BreakpointId) })
 }
 

@@ -76,6 +76,8 @@ type Server struct {
 	breakpoints      map[uint32]*activeBreakpoint
 	lastBreakpointID uint32
 	hitCountRequests []hitCountRequest
+	// waitingRequestSize is the memory of the client's part of hitCountRequests.
+	waitingRequestSize int
 	// clientMessages are the unconfirmed messages of logpoints on the client, in the order of their arrival.
 	clientMessages []*pb.HitCountRequest
 
@@ -229,7 +231,7 @@ func (s *Server) HandleFrame(node ids.Node, frame *pb.NodeFrame, now time.Time) 
 	case *pb.NodeFrame_BreakpointStatus:
 		s.publishBreakpointStatus(kind.BreakpointStatus)
 	case *pb.NodeFrame_HitCountRequest:
-		s.hitCountRequests = append(s.hitCountRequests, hitCountRequest{node, kind.HitCountRequest})
+		s.addHitCountRequest(node, kind.HitCountRequest)
 	}
 }
 

@@ -96,7 +96,10 @@ func (s *Server) enqueueEvent(session *session, event *pb.DebugEvent) {
 	}
 	queueOverflowCounter.Inc()
 	notice := newNotice("This debugger reads too slowly: %d events were dropped at the limit of %d MiB.", len(stream.events)+1, maxQueueSize>>20)
-	kept := slices.DeleteFunc(append(stream.events, event), func(event *pb.DebugEvent) bool { return event.GetLogs() == nil && !event.GetOmitsLines() })
+	kept := slices.DeleteFunc(append(stream.events, event), func(event *pb.DebugEvent) bool {
+		lines := event.GetLogs().GetLines()
+		return !event.GetOmitsLines() && !hasLoggedLines(event) && (len(lines) == 0 || !s.isClientMessageAwaited(lines[0].Sequence))
+	})
 	stream.events, stream.size = nil, 0
 	for _, event := range append(kept, notice, s.describeState()) {
 		stream.pushEventLocked(event)

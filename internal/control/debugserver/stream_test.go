@@ -14,6 +14,7 @@ import (
 func TestFullQueueLosesNoLineAndNoMessageOfTheClient(t *testing.T) {
 	server, stream := New(Config{Record: &pb.BuildRecord{Term: 1}}), &eventStream{ready: wakeup.NewSignal()}
 	receiver := &session{stream: stream}
+	server.clientMessages = []*pb.HitCountRequest{{}}
 	for _, shard := range []ids.Shard{0, ids.ClientShard, 1} {
 		server.enqueueEvent(receiver, &pb.DebugEvent{Kind: &pb.DebugEvent_Logs{Logs: &pb.LogSegment{Lines: []*pb.LogLine{{Shard: uint32(shard)}}}}})
 	}

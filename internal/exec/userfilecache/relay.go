@@ -141,7 +141,9 @@ func (r *Relay) finishAnswer(cache *answerCache, k key, answer *cachedAnswer, en
 	if err != nil {
 		return err
 	}
-	answer.encoded = encoded
+	if answer.encoded = encoded; encoded == nil {
+		answer.encoded = []byte{}
+	}
 	cache.size += len(encoded) + keySize*len(decoded.Facts)
 	for _, fact := range decoded.Facts {
 		for _, factKey := range listFactKeys(fact) {

@@ -32,6 +32,7 @@ const (
 	minClosingTime    = 50 * time.Millisecond
 	// maxWindowExtension bounds the wait for sleeps that lack running time.
 	maxWindowExtension = 50 * time.Millisecond
+	markerSequenceBits = 40
 )
 
 // coalescing is the state of a gate in Coalescing and Closing.
@@ -46,7 +47,7 @@ type coalescing struct {
 	// hasWaker is set if Coalescing waits for the waker's marker, which follows its last envelope.
 	// isWaker is set if this node is to send that marker.
 	hasWaker, isWaker bool
-	// A marker's value is the sequence number of its stop's directive. expectedMarker is 0 until that directive
+	// A marker's value has the term and the sequence of its stop's directive, and so rises. expectedMarker is 0 until that directive
 	// has arrived. The marker may arrive first, so receivedMarker keeps it.
 	expectedMarker, receivedMarker uint64
 	// deliveryRound is nil before the node's first report.
@@ -108,7 +109,7 @@ func (g *Gate) HandleEnvelopes() {
 // adoptWaker replaces the waker of this node's own hit with that of the epoch's first hit.
 func (g *Gate) adoptWaker(directive *pb.Directive) {
 	c := &g.coalescing
-	c.hasWaker, c.expectedMarker = directive.WakerShard != nil, directive.Sequence
+	c.hasWaker, c.expectedMarker = directive.WakerShard != nil, uint64(g.config.Participant.GetTerm())<<markerSequenceBits|directive.Sequence
 	c.isWaker = c.hasWaker && g.config.Host.HostsShard(ids.Shard(*directive.WakerShard))
 	if c.isWaker {
 		g.config.Host.ExpediteCommits()
@@ -117,7 +118,7 @@ func (g *Gate) adoptWaker(directive *pb.Directive) {
 
 // HandleMarker notes that the waker's last envelope has arrived.
 func (g *Gate) HandleMarker(marker uint64) {
-	g.coalescing.receivedMarker = marker
+	g.coalescing.receivedMarker = max(g.coalescing.receivedMarker, marker)
 	g.AdvanceStop()
 }
 

@@ -55,7 +55,10 @@ func TestWokenThreadGetsItsTimeSliceUntilTheTimeout(t *testing.T) {
 func TestOnlyTheMarkerOfThisStopEndsTheWaitForTheWaker(t *testing.T) {
 	for offset, expectedDuration := range []time.Duration{coalescingTimeout, coalescingWindow} {
 		runGateTest(t, func(t *testing.T, f *fixture) {
-			f.gate.HandleMarker(f.sequence + uint64(offset))
+			f.gate.HandleMarker(1<<markerSequenceBits + f.sequence + uint64(offset))
+			// The markers of an earlier stop and of an earlier term arrive late.
+			f.gate.HandleMarker(1<<markerSequenceBits | f.sequence)
+			f.gate.HandleMarker(f.sequence + 1000)
 			f.stopForHit(new(uint32(1)))
 			f.requirePhaseAfter(t, expectedDuration, Closed)
 			require.Empty(t, f.sentMarkers)
@@ -72,7 +75,7 @@ func TestWakerSendsOneMarkerAfterItsLastEnvelope(t *testing.T) {
 		f.hasUnreleasedEnvelopes = false
 		for range 2 {
 			f.gate.AdvanceStop()
-			require.Equal(t, []uint64{f.sequence}, f.sentMarkers)
+			require.Equal(t, []uint64{1<<markerSequenceBits | f.sequence}, f.sentMarkers)
 		}
 	})
 }

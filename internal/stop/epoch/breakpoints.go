@@ -9,12 +9,15 @@ import (
 	"allstop/internal/base/pb"
 )
 
-// ReplaceBreakpoints sends the running nodes the breakpoints of all sessions. When the last session has gone, the build resumes unless it is held.
+// maxUnconfirmedSize bounds the sets of breakpoints that are queued for one node. Beyond it, the node gets the next set once it has confirmed those.
+const maxUnconfirmedSize = 256 << 10
+
+// ReplaceBreakpoints sends the running nodes the breakpoints of all sessions, which are sorted by id. When the last session has gone, the build resumes unless it is held.
 func (c *Coordinator) ReplaceBreakpoints(breakpoints *pb.BreakpointSet, now time.Time) {
 	if c.phase == PhaseEnded || breakpoints.EqualVT(c.breakpoints) {
 		return
 	}
-	c.breakpoints = breakpoints
+	c.breakpoints, c.breakpointSize = breakpoints, breakpoints.SizeVT()
 	for _, m := range c.members {
 		m.invalidateBreakpoints()
 	}
@@ -27,7 +30,12 @@ func (c *Coordinator) ReplaceBreakpoints(breakpoints *pb.BreakpointSet, now time
 		c.PauseBuild(c.heldBy, now)
 	}
 	// A stopped node gets them with the directive that lets it run.
-	c.directMembers(c.selectMembers((*member).mayRun), now)
+	c.directMembers(c.selectMembers((*member).isDueBreakpoints), now)
+}
+
+// isDueBreakpoints reports whether the member needs a directive for the present breakpoints, and its link can take one.
+func (m *member) isDueBreakpoints() bool {
+	return m.mayRun() && m.breakpointSequence == 0 && m.unconfirmedSize <= maxUnconfirmedSize
 }
 
 // mayMissBreakpoints reports whether the member's threads or commands can run without the present breakpoints.
@@ -71,7 +79,12 @@ func (c *Coordinator) DescribeMissingBreakpoints() string {
 }
 
 // confirmBreakpoints notes that m has applied the directive with sequence, which may have had the present breakpoints.
-func (c *Coordinator) confirmBreakpoints(m *member, sequence uint64) {
+func (c *Coordinator) confirmBreakpoints(m *member, sequence uint64, now time.Time) {
+	if sequence >= m.lastSetSequence {
+		if m.unconfirmedSize = 0; m.isDueBreakpoints() {
+			c.directMembers([]*member{m}, now)
+		}
+	}
 	if m.breakpointSequence == 0 || sequence < m.breakpointSequence {
 		return
 	}

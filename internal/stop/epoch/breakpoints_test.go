@@ -1,6 +1,7 @@
 package epoch_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,4 +25,22 @@ func TestReportConfirmsOnlyTheBreakpointsOfItsDirective(t *testing.T) {
 	f.resumeBuild()
 	require.Same(t, changed, f.getDirective(0).Breakpoints)
 	require.False(t, f.AreBreakpointsApplied())
+}
+
+func TestNodeGetsALargeSetOfBreakpointsOnlyAfterItHasConfirmedThePreviousOne(t *testing.T) {
+	f := newFixture(t, 1)
+	var sentCount int
+	for id := range uint32(10) {
+		f.ReplaceBreakpoints(&pb.BreakpointSet{Attached: true, Breakpoints: []*pb.Breakpoint{{Id: id + 2, Condition: strings.Repeat("x", 1<<20)}}}, f.now)
+		f.collectEffects()
+		sentCount += len(f.directedNodes)
+	}
+	require.Equal(t, 1, sentCount)
+	for range 2 {
+		require.False(t, f.AreBreakpointsApplied())
+		f.HandleGateStatus(getNodeName(0), &pb.GateStatus{Sequence: f.getDirective(0).Sequence}, f.now)
+		f.collectEffects()
+	}
+	require.EqualValues(t, 11, f.getDirective(0).Breakpoints.Breakpoints[0].Id)
+	require.True(t, f.AreBreakpointsApplied())
 }

@@ -128,6 +128,8 @@ type Coordinator struct {
 	shownHits   map[uint32]uint64
 	sequence    uint64
 	breakpoints *pb.BreakpointSet
+	// breakpointSize is the encoded size of breakpoints.
+	breakpointSize int
 
 	started bool
 	heldBy  string
@@ -148,7 +150,7 @@ type Coordinator struct {
 func NewCoordinator(config Config, now time.Time) *Coordinator {
 	state := config.State
 	c := &Coordinator{
-		config: config, phase: PhaseRunning, breakpoints: config.Breakpoints,
+		config: config, phase: PhaseRunning, breakpoints: config.Breakpoints, breakpointSize: config.Breakpoints.SizeVT(),
 		consumedHits: map[nodeIncarnation]uint64{}, shownHits: maps.Collect(maps.All(state.ShownHitIds)),
 		unlistedShards: map[ids.Shard]nodeIncarnation{}, backupListedShards: map[ids.Shard]bool{}, backupLoggedShards: map[ids.Shard]bool{}, listingDeadline: now.Add(ListingTimeout),
 		started: state.Started, heldBy: state.HeldBy,
@@ -185,6 +187,9 @@ func (c *Coordinator) GetEndedEpoch() ids.Epoch { return c.endedEpoch }
 
 // HasUnlistedShards reports whether a shard of an earlier term has yet to send its state.
 func (c *Coordinator) HasUnlistedShards() bool { return len(c.unlistedShards) > 0 }
+
+// CountShards returns the size of the shard table.
+func (c *Coordinator) CountShards() int { return len(c.shards) }
 
 // IsStarted reports whether main may start.
 func (c *Coordinator) IsStarted() bool { return c.started }

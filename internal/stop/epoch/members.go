@@ -35,6 +35,9 @@ type member struct {
 	// Each directive carries the breakpoints until the node acknowledges one from breakpointSequence on.
 	hasBreakpoints     bool
 	breakpointSequence uint64
+	// unconfirmedSize is the size of the sets of breakpoints that the node may not have received, and lastSetSequence that of the last one.
+	unconfirmedSize int
+	lastSetSequence uint64
 	// isAnnouncedSlow is set once the sessions know that the node has not acknowledged the breakpoints.
 	isAnnouncedSlow bool
 
@@ -254,6 +257,7 @@ func (c *Coordinator) directMembers(members []*member, now time.Time) {
 		m.awaited = c.phase == PhaseStopping && m.isAlive() && (m.report == nil || m.awaited)
 		if variant.needsBreakpoints && variant.mode != pb.Mode_MODE_PROBE {
 			m.breakpointSequence = cmp.Or(m.breakpointSequence, c.sequence)
+			m.unconfirmedSize, m.lastSetSequence = m.unconfirmedSize+c.breakpointSize, c.sequence
 		}
 		index, found := broadcastIndexes[variant]
 		if !found {

@@ -147,7 +147,7 @@ func (c *Coordinator) HandleReport(node ids.Node, report *snapshot.Report, now t
 	if m == nil || !m.isAlive() || m.mode != pb.Mode_MODE_STOP || report.Sequence < m.modeSequence {
 		return
 	}
-	c.confirmBreakpoints(m, report.Sequence)
+	c.confirmBreakpoints(m, report.Sequence, now)
 	if m.report != nil && m.report.Sequence >= report.Sequence && m.report.UnconfirmedCount <= report.UnconfirmedCount {
 		return
 	}
@@ -269,8 +269,9 @@ func (c *Coordinator) isHitCurrent(hit *pb.Hit) bool {
 	case pb.HitReason_HIT_REASON_FAILURE:
 		return c.breakpoints.StopOnFailure
 	default:
-		return slices.ContainsFunc(c.breakpoints.Breakpoints, func(breakpoint *pb.Breakpoint) bool {
-			return slices.Contains(hit.BreakpointIds, breakpoint.Id)
+		return slices.ContainsFunc(hit.BreakpointIds, func(id uint32) bool {
+			_, found := slices.BinarySearchFunc(c.breakpoints.Breakpoints, id, func(breakpoint *pb.Breakpoint, id uint32) int { return cmp.Compare(breakpoint.Id, id) })
+			return found
 		})
 	}
 }

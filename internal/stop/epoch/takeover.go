@@ -44,7 +44,7 @@ func (c *Coordinator) HandleGateStatus(node ids.Node, status *pb.GateStatus, now
 	if m == nil {
 		return
 	}
-	c.confirmBreakpoints(m, status.Sequence)
+	c.confirmBreakpoints(m, status.Sequence, now)
 	c.correctClock(m, status, now)
 	if !m.unprobed || m.mode != pb.Mode_MODE_PROBE || status.Sequence < m.modeSequence {
 		return

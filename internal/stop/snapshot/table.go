@@ -43,7 +43,9 @@ func (t *ThreadTable) ApplyEvents(events *pb.ShardEvents) {
 		}
 	}
 	for _, moved := range events.Moved {
-		t.placeSentThread(moved.Info, shard, ids.Shard(moved.ToShard))
+		if moved.Info != nil {
+			t.placeSentThread(moved.Info, shard, ids.Shard(moved.ToShard))
+		}
 	}
 	for _, result := range events.Results {
 		id := ids.Thread(result.Thread)
