@@ -23,3 +23,16 @@ The wait ends with the report's deadline of 170 ms. A hit is thus repeated only 
 
 `go run ./test/simulation --differential` debugs one program twice with the same actions, and the second time drains, terminates and kills nodes and coordinators. It compares hits, stacks, variables, log lines and the messages of logpoints.
 Half of its builds have idle threads for 13 selectors, and so over 32 shards on five nodes. Its first run found [a lost step](bugs/step-hit-vanishes-after-failover.md).
+
+## Cost
+
+`bench storms --storms 40 --warmup-ms 500 --listings 0 --steps 20 --snapshot-interval 0` ran alternately on one 32-core machine: 300 nodes, 4,000 threads, storms of 200 hits. These are the medians of three runs each, in ms.
+
+| | Lazy commits | Committed hits |
+|---|---|---|
+| Hit to `stopped` | 20.0, 17.9, 19.7 | 19.9, 49.5, 20.8 |
+| Hit to threads, stack and variables | 37.1, 29.5, 35.2 | 33.1, 68.6, 36.2 |
+| Step to `stopped` | 11.9, 7.8, 9.5 | 8.0, 10.4, 9.1 |
+
+In the second run of the new version the machine's processors waited 100 s for their host, against 0.3 to 12 s in the others. Without that run, the cost is at most 1 to 2 ms. No stop was partial or split.
+Separate machines were not measured. There a stop now also waits for one round trip to two backups after the last hit of each node, and a lost packet on that path delays it until the third backup has answered.
