@@ -587,6 +587,8 @@ type FileHints struct {
 	TestOptions *TestOptions `protobuf:"bytes,30,opt,name=test_options,json=testOptions" json:"test_options,omitempty"`
 	// Set for an action of the Remote Execution API.
 	ActionOptions *ActionOptions `protobuf:"bytes,60,opt,name=action_options,json=actionOptions" json:"action_options,omitempty"`
+	// The outputs that facts shows as absent, whether they exist or not. The command must not try to read one before it has replaced it.
+	ReplacedOutputs []string `protobuf:"bytes,61,rep,name=replaced_outputs,json=replacedOutputs" json:"replaced_outputs,omitempty"`
 	// That of the directory of a compilation's source, in which the compiler looks first.
 	Filters []*NameFilter `protobuf:"bytes,11,rep,name=filters" json:"filters,omitempty"`
 	// The declared outputs that are directories. A new modification time of one counts as a change.
@@ -747,6 +749,13 @@ func (x *FileHints) GetTestOptions() *TestOptions {
 func (x *FileHints) GetActionOptions() *ActionOptions {
 	if x != nil {
 		return x.ActionOptions
+	}
+	return nil
+}
+
+func (x *FileHints) GetReplacedOutputs() []string {
+	if x != nil {
+		return x.ReplacedOutputs
 	}
 	return nil
 }
@@ -1662,8 +1671,10 @@ type FileReport struct {
 	HasDiscardedFailure bool `protobuf:"varint,33,opt,name=has_discarded_failure,json=hasDiscardedFailure" json:"has_discarded_failure,omitempty"`
 	// For a test, the path and time_rank of each directory that it has created, or whose entries it has changed.
 	TouchedDirectories []*FileFact `protobuf:"bytes,34,rep,name=touched_directories,json=touchedDirectories" json:"touched_directories,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Those of fact_ids whose files a test has locked, or asked about their locks.
+	LockedFactIds []uint32 `protobuf:"varint,35,rep,packed,name=locked_fact_ids,json=lockedFactIds" json:"locked_fact_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileReport) Reset() {
@@ -1790,6 +1801,13 @@ func (x *FileReport) GetHasDiscardedFailure() bool {
 func (x *FileReport) GetTouchedDirectories() []*FileFact {
 	if x != nil {
 		return x.TouchedDirectories
+	}
+	return nil
+}
+
+func (x *FileReport) GetLockedFactIds() []uint32 {
+	if x != nil {
+		return x.LockedFactIds
 	}
 	return nil
 }
@@ -1996,7 +2014,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x06hashes\x18\x02 \x03(\aR\x06hashes\"H\n" +
 	"\rInvalidations\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12!\n" +
-	"\frecent_paths\x18\x02 \x03(\tR\vrecentPaths\"\xb7\x06\n" +
+	"\frecent_paths\x18\x02 \x03(\tR\vrecentPaths\"\xe2\x06\n" +
 	"\tFileHints\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05umask\x18\x02 \x01(\rR\x05umask\x12*\n" +
@@ -2017,7 +2035,8 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\tis_action\x182 \x01(\bR\bisAction\x124\n" +
 	"\x16has_client_descriptors\x185 \x01(\bR\x14hasClientDescriptors\x12:\n" +
 	"\ftest_options\x18\x1e \x01(\v2\x17.allstop.v1.TestOptionsR\vtestOptions\x12@\n" +
-	"\x0eaction_options\x18< \x01(\v2\x19.allstop.v1.ActionOptionsR\ractionOptions\x120\n" +
+	"\x0eaction_options\x18< \x01(\v2\x19.allstop.v1.ActionOptionsR\ractionOptions\x12)\n" +
+	"\x10replaced_outputs\x18= \x03(\tR\x0freplacedOutputs\x120\n" +
 	"\afilters\x18\v \x03(\v2\x16.allstop.v1.NameFilterR\afilters\x12-\n" +
 	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"\xa2\x01\n" +
 	"\rActionOptions\x12&\n" +
@@ -2098,7 +2117,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x04test\x18\x14 \x01(\v2\x16.allstop.v1.TestAnswerR\x04test\x122\n" +
 	"\bstatuses\x18\x15 \x03(\v2\x16.allstop.v1.FileStatusR\bstatuses\"7\n" +
 	"\x0fFileAnswerBatch\x12\x18\n" +
-	"\aanswers\x18\x01 \x03(\fR\aanswersJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xcb\x04\n" +
+	"\aanswers\x18\x01 \x03(\fR\aanswersJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xf3\x04\n" +
 	"\n" +
 	"FileReport\x12'\n" +
 	"\x0ffallback_reason\x18\x01 \x01(\tR\x0efallbackReason\x12\x1b\n" +
@@ -2117,7 +2136,8 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\vhas_yielded\x18  \x01(\bR\n" +
 	"hasYielded\x122\n" +
 	"\x15has_discarded_failure\x18! \x01(\bR\x13hasDiscardedFailure\x12E\n" +
-	"\x13touched_directories\x18\" \x03(\v2\x14.allstop.v1.FileFactR\x12touchedDirectories\"\x99\x01\n" +
+	"\x13touched_directories\x18\" \x03(\v2\x14.allstop.v1.FileFactR\x12touchedDirectories\x12&\n" +
+	"\x0flocked_fact_ids\x18# \x03(\rR\rlockedFactIds\"\x99\x01\n" +
 	"\tFileState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12,\n" +

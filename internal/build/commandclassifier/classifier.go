@@ -212,8 +212,11 @@ func (a *analysis) addArguments(arguments ...string) {
 // namingFlags precede a name that the tool does not read.
 var namingFlags = []string{"-o", "-MF", "-MT", "-MQ", "-soname", "-h"}
 
-// addReplacedPath does nothing if one of the arguments so far may read name.
+// addReplacedPath does nothing if one of the arguments or added programs so far may read name, or if a link may precede a ".." in name.
 func (a *analysis) addReplacedPath(name string) {
+	if a.result.HasAddedProgram || strings.Contains(strings.TrimLeft(name, "./"), "/../") {
+		return
+	}
 	for index, argument := range a.result.Arguments {
 		if strings.HasSuffix(argument, path.Base(name)) && (index == 0 || !slices.Contains(namingFlags, a.result.Arguments[index-1])) {
 			return

@@ -50,3 +50,15 @@ func isOpenForWriting(filePath string) bool {
 	}
 	return err != nil
 }
+
+// renameExclusively fails with fs.ErrExist instead of replacing a file that another process has just created.
+func renameExclusively(source, target string) error {
+	err := unix.Renameat2(unix.AT_FDCWD, source, unix.AT_FDCWD, target, unix.RENAME_NOREPLACE)
+	if errors.Is(err, unix.EINVAL) {
+		// NFS lacks the flag.
+		return renameIfAbsent(source, target)
+	} else if err != nil {
+		return &os.LinkError{Op: "rename", Old: source, New: target, Err: err}
+	}
+	return nil
+}

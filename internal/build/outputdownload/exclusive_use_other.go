@@ -10,3 +10,5 @@ import (
 func checkExclusiveUse(string, fs.FileInfo) error { return errors.ErrUnsupported }
 
 func isOpenForWriting(string) bool { return true }
+
+func renameExclusively(source, target string) error { return renameIfAbsent(source, target) }

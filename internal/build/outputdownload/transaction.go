@@ -109,10 +109,11 @@ func (x *transaction) setDirectoryPermissions(directory string, permissions fs.F
 }
 
 func (x *transaction) createEntry(change *stagedChange) error {
-	if isPresent(change.Path) {
+	err := change.moveStagedEntry(renameExclusively)
+	if errors.Is(err, fs.ErrExist) {
 		return newChangedError(change.Path)
 	}
-	return x.recordUndo(change.installEntry(), func() error { return os.Remove(change.Path) })
+	return x.recordUndo(err, func() error { return os.Remove(change.Path) })
 }
 
 // displaceEntry calls displace, which replaces or removes the file or link at filePath. It fails unless that still has info.
@@ -130,7 +131,7 @@ func (x *transaction) displaceEntry(filePath string, info fs.FileInfo, displace 
 	if err := checkUnmodified(filePath, filePath, info); err != nil {
 		return err
 	}
-	if err := x.recordUndo(displace(), func() error { return moveEntry(backupPath, filePath) }); err != nil {
+	if err := x.recordUndo(displace(), func() error { return moveEntry(backupPath, filePath, os.Rename) }); err != nil {
 		return err
 	}
 	// No process can open the old inode by its path from here on.
@@ -178,7 +179,17 @@ func (c *stagedChange) getMode() fs.FileMode {
 }
 
 // installEntry moves a file or link to its path.
-func (c *stagedChange) installEntry() error {
+func (c *stagedChange) installEntry() error { return c.moveStagedEntry(os.Rename) }
+
+// renameIfAbsent is renameExclusively for a file system that cannot do that in one step.
+func renameIfAbsent(source, target string) error {
+	if isPresent(target) {
+		return fs.ErrExist
+	}
+	return os.Rename(source, target)
+}
+
+func (c *stagedChange) moveStagedEntry(rename func(source, target string) error) error {
 	if modified := time.Unix(0, c.ModifiedNs); c.Kind == pb.FileKind_FILE_KIND_REGULAR {
 		if err := cmp.Or(os.Chmod(c.stagingPath, c.getMode()), os.Chtimes(c.stagingPath, modified, modified)); err != nil {
 			return err
@@ -191,15 +202,15 @@ func (c *stagedChange) installEntry() error {
 			return err
 		}
 	}
-	if err = moveEntry(c.stagingPath, c.Path); err == nil {
+	if err = moveEntry(c.stagingPath, c.Path, rename); err == nil {
 		c.stagingPath = ""
 	}
 	return err
 }
 
-// moveEntry replaces target atomically with the file or link source, also on another file system.
-func moveEntry(source, target string) error {
-	if err := os.Rename(source, target); !errors.Is(err, syscall.EXDEV) {
+// moveEntry puts the file or link source at target with one call of rename, also on another file system.
+func moveEntry(source, target string, rename func(source, target string) error) error {
+	if err := rename(source, target); !errors.Is(err, syscall.EXDEV) {
 		return err
 	}
 	temporaryPath := path.Join(path.Dir(target), ".allstop-"+rand.Text())
@@ -207,7 +218,7 @@ func moveEntry(source, target string) error {
 	if err := copyEntry(source, temporaryPath); err != nil {
 		return err
 	}
-	if err := os.Rename(temporaryPath, target); err != nil {
+	if err := rename(temporaryPath, target); err != nil {
 		return err
 	}
 	_ = os.Remove(source) // The removal of its directory follows.

@@ -136,7 +136,11 @@ func (j *Job) EncodeHints() ([]byte, error) {
 	}
 	j.replacedOutputs = map[*pathNode]bool{}
 	for _, output := range append(slices.Clip(config.ReplacedOutputs), config.Depfile) {
-		if node := j.hideOutput(output, addFact); node != nil && output == config.Depfile {
+		node := j.hideOutput(output, addFact)
+		if node == nil {
+			continue
+		}
+		if hints.ReplacedOutputs = append(hints.ReplacedOutputs, node.path); output == config.Depfile {
 			hints.Depfile = node.path
 		}
 	}
@@ -269,6 +273,14 @@ func (j *Job) VerifyReport(encoded []byte) (*Verification, error) {
 		return &Verification{LostPath: report.LostPath}, nil
 	case report.FallbackReason != "":
 		return &Verification{FallbackReason: report.FallbackReason}, nil
+	}
+	for _, id := range report.LockedFactIds {
+		record, err := j.server.findRecord(id)
+		if err != nil {
+			return nil, err
+		} else if hasAdvisoryLock(record.node.path) {
+			return &Verification{FallbackReason: fmt.Sprintf("it locks %s, on which a process on this machine has a lock", record.node.path)}, nil
+		}
 	}
 	for _, change := range report.Changes {
 		if fallbackReason, err := j.checkChange(change); fallbackReason != "" || err != nil {

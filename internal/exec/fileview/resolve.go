@@ -82,6 +82,8 @@ type entry struct {
 	isNameReleased bool
 	// isCopiedUp is set once checkFirstWrite has examined the entry.
 	isCopiedUp bool
+	// isLocked is set once a test has used an advisory lock of the file of fact.
+	isLocked bool
 	// isResolved is set once a lookup has ended at the entry.
 	isResolved bool
 	// hasPresentTime is set once refreshDirectoryTime has updated fact.
@@ -106,9 +108,10 @@ func (s *Session) usePath(tid int, name string, effect intercept.Effect) (*entry
 	if e == nil || err != nil {
 		return nil, err
 	}
-	if err := s.checkMetadataUse(e, effect); err != nil {
+	if err := cmp.Or(s.checkMetadataUse(e, effect), s.checkReplacedOutput(e, effect)); err != nil {
 		return nil, err
 	}
+	e.isLocked = e.isLocked || effect&intercept.Locks != 0 && e.fact != nil && !e.isNameReleased
 	if err := s.refreshDirectoryTimes(e, effect); err != nil {
 		return nil, err
 	}

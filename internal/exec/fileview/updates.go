@@ -35,6 +35,14 @@ func (use contentUse) addEffect(effect intercept.Effect) contentUse {
 	return use
 }
 
+// checkReplacedOutput fails if a call with effect would read the previous content of e, which the hints have hidden.
+func (s *Session) checkReplacedOutput(e *entry, effect intercept.Effect) error {
+	if s.tracer != nil && effect&intercept.Reads != 0 && e.fact == nil && !e.isRelinked && !e.isWritten && effect&intercept.Writes == 0 && slices.Contains(s.userFiles.Hints.ReplacedOutputs, e.path) {
+		return fmt.Errorf("it looks for its previous output %s, which a node does not show", e.path)
+	}
+	return nil
+}
+
 // ListUpdates returns the changes that derive from the previous content of their
 // path, and so would undo a concurrent command's write to it.
 func (s *Session) ListUpdates(changes []*pb.TreeEntry) (updates []*pb.FileUpdate) {

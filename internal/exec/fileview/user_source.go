@@ -173,6 +173,11 @@ func (s *Session) ListUses() *pb.FileReport {
 	defer s.mutex.Unlock()
 	report := &pb.FileReport{FactIds: make([]uint32, 0, len(s.entries)), UsedNetwork: s.usedNetwork, TouchedDirectories: s.touchedDirectories}
 	s.addUses(report)
+	for _, e := range s.entries {
+		if e.isLocked {
+			report.LockedFactIds = append(report.LockedFactIds, e.fact.Id)
+		}
+	}
 	return report
 }
 

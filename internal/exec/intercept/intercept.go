@@ -78,6 +78,8 @@ const (
 	AddsHardLink
 	// SetsOwner is set in addition to Writes if the call sets the owner or the group.
 	SetsOwner
+	// Locks is set alone if a test takes or queries an advisory lock of an open file.
+	Locks
 )
 
 // MayAllocate reports whether a call with e may need space on the file system of its path. Of the two paths of a rename, only the first does.

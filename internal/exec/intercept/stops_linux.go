@@ -52,7 +52,7 @@ func readStoppedCall(tid int) (call, error) {
 }
 
 // isInterruptible reports whether a signal could have interrupted c even without the filter. That is the case
-// only if the kernel has begun to perform c, and c connects a socket or opens a FIFO.
+// only if the kernel has begun to perform c, and c connects a socket, opens a FIFO or waits for a lock.
 func (s *Server) isInterruptible(c call) bool {
 	var memory memoryReader
 	if c.isKnown && c.number == multiplexedSocketCall {
@@ -62,7 +62,7 @@ func (s *Server) isInterruptible(c call) bool {
 	if _, isInTable := callTable[c.number]; !c.isKnown || !isInTable && s.config.Test == nil || c.number == unix.SYS_IOCTL || c.number == unix.SYS_SENDTO && c.arguments[4] == 0 {
 		return true
 	}
-	if s.config.ReportsOnlyWrites && !c.mayAllocate() {
+	if s.config.ReportsOnlyWrites && !c.mayAllocate() || c.mayWaitForLock() {
 		return true
 	}
 	lastCall := s.blockingCalls.getLastCall(c.tid)

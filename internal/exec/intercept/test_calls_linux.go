@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -56,6 +57,7 @@ var testChecks = func() map[uint32]testCheck {
 		unix.SYS_SETRLIMIT: checkResourceLimit, unix.SYS_PRLIMIT64: checkResourceLimit,
 		unix.SYS_MKNODAT: checkDeviceMode(2), unix.SYS_SCHED_SETATTR: checkSchedulingAttributes,
 		unix.SYS_SENDTO: checkMessageAddresses, unix.SYS_SENDMSG: checkMessageAddresses, unix.SYS_SENDMMSG: checkMessageAddresses,
+		unix.SYS_FLOCK: reportLock, unix.SYS_FCNTL: reportLock,
 		unix.SYS_PTRACE: func(s *Server, c *call) error { return s.reportProcess(c, c.arguments[1]) },
 		// The first group of a CTest test has no leader on a node, and so ends when the test leaves it.
 		unix.SYS_SETPGID: func(s *Server, c *call) error { return s.reportProcess(c, c.arguments[1]) },
@@ -90,6 +92,8 @@ func filterTestCall(number uint32, report unix.SockFilter) []unix.SockFilter {
 	switch number {
 	case unix.SYS_IOCTL:
 		return selectArguments(1, report, unix.FS_IOC_SETFLAGS, setCompatFileFlags, setExtendedFileFlags)
+	case unix.SYS_FCNTL:
+		return selectArguments(1, report, slices.Concat(immediateLockCommands, waitingLockCommands)...)
 	case unix.SYS_CLONE:
 		return append(append([]unix.SockFilter{loadWord(firstArgumentOffset)}, guardBlock(unix.BPF_JSET, namespaceFlags, report)...), allowCall)
 	case unix.SYS_SENDTO:
@@ -100,6 +104,22 @@ func filterTestCall(number uint32, report unix.SockFilter) []unix.SockFilter {
 		return filterCall(number, report)
 	}
 	return []unix.SockFilter{report}
+}
+
+// These are the commands of fcntl for advisory locks.
+var (
+	immediateLockCommands = []uint32{unix.F_GETLK, unix.F_SETLK, unix.F_OFD_GETLK, unix.F_OFD_SETLK}
+	waitingLockCommands   = []uint32{unix.F_SETLKW, unix.F_OFD_SETLKW}
+)
+
+func reportLock(s *Server, c *call) error {
+	return s.reportPaths(c, describePaths(newDescriptor(Locks)))
+}
+
+// mayWaitForLock reports whether c is a call of flock or fcntl that a signal can interrupt, or one that the filter does not report.
+func (c *call) mayWaitForLock() bool {
+	return c.number == unix.SYS_FLOCK && c.arguments[1]&(unix.LOCK_NB|unix.LOCK_UN) == 0 ||
+		c.number == unix.SYS_FCNTL && !slices.Contains(immediateLockCommands, uint32(c.arguments[1]))
 }
 
 // reportNeed reports a call for which the test needs its client.

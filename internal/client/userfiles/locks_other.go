@@ -1,0 +1,5 @@
+//go:build !linux
+
+package userfiles
+
+func hasAdvisoryLock(string) bool { return false }
