@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"allstop/internal/base/loopback"
+	"allstop/internal/base/signalrelay"
 	"allstop/internal/build/reapi"
 	"allstop/internal/store/workspace"
 )
@@ -23,6 +24,10 @@ var (
 	// executingBazelCommands run actions, and otherBazelCommands are all others.
 	executingBazelCommands = strings.Fields("build test run coverage mobile-install")
 	otherBazelCommands     = strings.Fields("analyze-profile aquery canonicalize-flags clean config cquery dump fetch help info license mod print_action query shutdown sync vendor version")
+	// unaryStartupOptions may have their value in the next argument.
+	unaryStartupOptions = strings.Fields("--bazelrc --blazerc --command_port --connect_timeout_secs --digest_function --experimental_cgroup_parent --extra_classpath " +
+		"--failure_detail_out --host_javabase --host_jvm_args --host_jvm_profile --install_base --invocation_policy --io_nice_level --local_startup_timeout_secs " +
+		"--macos_qos_class --max_idle_secs --output_base --output_user_root --server_javabase --server_jvm_out --unix_digest_hash_attribute_name")
 )
 
 func (app *application) newBazelCommand() *cobra.Command {
@@ -44,15 +49,25 @@ each action is a thread on the pool. Only --config, --priority and --share befor
 		if err != nil {
 			return withExitCode(exitUsage, err)
 		}
-		index := slices.IndexFunc(arguments, func(argument string) bool {
-			return slices.Contains(executingBazelCommands, argument) || slices.Contains(otherBazelCommands, argument)
-		})
+		index := findBazelCommand(arguments)
 		if index < 0 || !slices.Contains(executingBazelCommands, arguments[index]) || app.getConfigPath() == "" {
 			return app.runBazel(ctx, program, arguments)
 		}
 		return app.runBazelOnPool(ctx, program, arguments, index)
 	})
 	return command
+}
+
+// findBazelCommand returns the index of Bazel's command, or -1.
+func findBazelCommand(arguments []string) int {
+	for index := 0; index < len(arguments); index++ {
+		if argument := arguments[index]; slices.Contains(unaryStartupOptions, argument) {
+			index++
+		} else if slices.Contains(executingBazelCommands, argument) || slices.Contains(otherBazelCommands, argument) {
+			return index
+		}
+	}
+	return -1
 }
 
 // runBazelOnPool adds its flags directly after Bazel's command, which is at commandIndex, so that those of the user override them.
@@ -84,6 +99,10 @@ func (app *application) runBazelOnPool(ctx context.Context, program string, argu
 	err = app.runBazel(ctx, program, slices.Insert(arguments, commandIndex+1,
 		"--remote_executor=grpc://"+listener.Addr().String(), "--remote_cache=", "--noremote_upload_local_results", "--remote_download_outputs=all",
 		"--experimental_remote_cache_eviction_retries=5", fmt.Sprint("--jobs=", build.Capacity.GetJobCount())))
+	if err == nil {
+		// Bazel has repeated or ignored each action that has failed.
+		build.ForgiveFailures()
+	}
 	stopServer()
 	return errors.Join(err, <-serverErr)
 }
@@ -97,10 +116,12 @@ type startedBuild struct {
 func (b startedBuild) EndBuild() { b.endBuild() }
 
 func (app *application) runBazel(ctx context.Context, program string, arguments []string) error {
-	process := exec.CommandContext(ctx, program, arguments...)
+	if ctx.Err() != nil {
+		return errInterrupted
+	}
+	process := exec.Command(program, arguments...) //nolint:noctx // A signal ends ctx, and Bazel decides what follows from it.
 	process.Stdin, process.Stdout, process.Stderr = app.Stdin, app.Stdout, app.Stderr
-	process.Cancel = func() error { return process.Process.Signal(os.Interrupt) }
-	err := process.Run()
+	err := signalrelay.RunCommand(process, append(listTerminationSignals(), os.Interrupt)...)
 	if process.ProcessState == nil {
 		return withExitCode(exitUsage, err)
 	}

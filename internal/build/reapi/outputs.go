@@ -1,12 +1,14 @@
 package reapi
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path"
 	"slices"
+	"strings"
 	"syscall"
 
 	repb "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
@@ -22,6 +24,8 @@ type outputCollector struct {
 	root   *os.Root
 	action *action
 	result *repb.ActionResult
+	// inputRootPath is the absolute path of the only entry of root.
+	inputRootPath string
 }
 
 func (r *inputRoot) collectOutputs(blobs blobDirectory, a *action, result *repb.ActionResult) error {
@@ -31,7 +35,7 @@ func (r *inputRoot) collectOutputs(blobs blobDirectory, a *action, result *repb.
 		return err
 	}
 	defer root.Close()
-	collector := outputCollector{blobs, root, a, result}
+	collector := outputCollector{blobs, root, a, result, r.path}
 	for _, output := range a.outputs {
 		if err := collector.collectOutput(output, path.Join(path.Base(r.path), a.locateOutput(output))); err != nil {
 			code := codes.FailedPrecondition
@@ -54,7 +58,7 @@ func (c outputCollector) collectOutput(output, name string) error {
 	case err != nil:
 		return err
 	case info.Mode().Type() == fs.ModeSymlink:
-		target, err := c.root.Readlink(name)
+		target, err := c.readLink(name)
 		link := &repb.OutputSymlink{Path: output, Target: target}
 		if result.OutputSymlinks = append(result.OutputSymlinks, link); isDeclaredDirectory {
 			result.OutputDirectorySymlinks = append(result.OutputDirectorySymlinks, link)
@@ -71,6 +75,15 @@ func (c outputCollector) collectOutput(output, name string) error {
 		result.OutputFiles = append(result.OutputFiles, &repb.OutputFile{Path: output, Digest: file.GetDigest(), IsExecutable: file.GetIsExecutable()})
 		return err
 	}
+}
+
+// readLink returns a target within the input root as a relative path, since the client has that tree at another path.
+func (c outputCollector) readLink(name string) (string, error) {
+	target, err := c.root.Readlink(name)
+	if target != c.inputRootPath && !strings.HasPrefix(target, c.inputRootPath+"/") {
+		return target, err
+	}
+	return cmp.Or(strings.Repeat("../", strings.Count(name, "/")-1)+strings.TrimLeft(target[len(c.inputRootPath):], "/"), "."), nil
 }
 
 func (c outputCollector) storeFile(name string) (*repb.FileNode, error) {
@@ -109,7 +122,7 @@ func (c outputCollector) storeDirectory(name string, tree *repb.Tree, isAdded ma
 		switch entryPath := path.Join(name, entry.Name()); entry.Type() {
 		case fs.ModeSymlink:
 			link := &repb.SymlinkNode{Name: entry.Name()}
-			link.Target, err = c.root.Readlink(entryPath)
+			link.Target, err = c.readLink(entryPath)
 			directory.Symlinks = append(directory.Symlinks, link)
 		case fs.ModeDir:
 			var child *repb.Directory
