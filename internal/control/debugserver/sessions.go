@@ -29,6 +29,8 @@ type session struct {
 	presence *presence.Tracker
 	// resumeNotice names the other user who has just ended the epoch. It is sent after the event for that end.
 	resumeNotice *pb.DebugEvent
+	// revocationTime is when the session was first found unauthorized, or zero.
+	revocationTime time.Time
 	// savedVersion is the version of the debug state that first holds the session.
 	savedVersion uint64
 	// logpointIDs includes the removed logpoints, whose last messages may still be on their way.
