@@ -61,6 +61,15 @@ func convertPath(parameter string, v starlark.Value) (string, error) {
 	return path, nil
 }
 
+// runLookup blocks the thread while lookup reads the workspace. As in any call that blocks, a stop can then interrupt its statement.
+func (c call) runLookup(lookup func() (starlark.Value, error)) (starlark.Value, error) {
+	if t := c.getThread(); t != nil {
+		defer func(endStep uint64) { t.assignmentEndStep = endStep }(t.assignmentEndStep)
+		t.assignmentEndStep = 0
+	}
+	return c.meter.RunLookup(lookup)
+}
+
 func getSource(c call) (starlark.Value, error) {
 	var text string
 	if err := c.unpackArguments("path", &text); err != nil {
@@ -70,8 +79,18 @@ func getSource(c call) (starlark.Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	ref, err := c.getProgram().workspace.GetSource(path)
-	return value.Artifact{Ref: ref}, err
+	program := c.getProgram()
+	findSource := func() (starlark.Value, error) {
+		ref, err := program.workspace.GetSource(path)
+		if err == nil {
+			program.hasReadWorkspace.Store(true)
+		}
+		return value.Artifact{Ref: ref}, err
+	}
+	if program.hasReadWorkspace.Load() {
+		return findSource()
+	}
+	return c.runLookup(findSource)
 }
 
 func globSources(c call) (starlark.Value, error) {
@@ -82,15 +101,19 @@ func globSources(c call) (starlark.Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	paths, err := c.getProgram().workspace.GlobSources(patterns)
+	workspace := c.getProgram().workspace
+	list, err := c.runLookup(func() (starlark.Value, error) {
+		paths, err := workspace.GlobSources(patterns)
+		elements := make([]starlark.Value, len(paths))
+		for index, path := range paths {
+			elements[index] = starlark.String(path)
+		}
+		return starlark.NewList(elements), err
+	})
 	if err != nil {
 		return nil, err
 	}
-	elements := make([]starlark.Value, len(paths))
-	for index, path := range paths {
-		elements[index] = starlark.String(path)
-	}
-	return starlark.NewList(elements), c.meter.ChargeBytes(len(paths) * value.EntrySize)
+	return list, c.meter.ChargeBytes(starlark.Len(list) * value.EntrySize)
 }
 
 func unpackContent(c call) (string, error) {

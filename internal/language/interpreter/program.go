@@ -49,6 +49,9 @@ type Program struct {
 	// loaderMeter has run the top-level code.
 	loaderMeter *guard.Meter
 
+	// hasReadWorkspace is set once workspace has its manifest, whose download and decoding can take seconds.
+	hasReadWorkspace atomic.Bool
+
 	isStopRequested atomic.Bool
 	// siteBreakpoints has one element for each site: nil, or the breakpoints that arm it.
 	siteBreakpoints []atomic.Pointer[[]*breakpoint]

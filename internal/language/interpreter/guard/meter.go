@@ -89,6 +89,8 @@ type Meter struct {
 	requestedSize  atomic.Int64
 	// operationDone is nil, or is closed at the end of the last long operation.
 	operationDone chan struct{}
+	// isLookingUp is set during RunLookup.
+	isLookingUp bool
 	// isOperationAbandoned is set once the execution no longer waits for that operation.
 	isOperationAbandoned atomic.Bool
 	// onInstruction is nil, or is called before every instruction.
@@ -148,9 +150,9 @@ func callWithRecovery(execute func() (starlark.Value, error)) (result starlark.V
 	return execute()
 }
 
-// CanSuspend reports whether the present poll is outside a short statement.
+// CanSuspend reports whether the present poll is outside a short statement, or in a part of one that blocks.
 func (m *Meter) CanSuspend() bool {
-	return m.memory.isAuditing || m.CountStatementSteps() >= shortStatementSteps
+	return m.memory.isAuditing || m.isLookingUp || m.CountStatementSteps() >= shortStatementSteps
 }
 
 // CountStatementSteps returns the part of GetStepCount since the last site.

@@ -131,6 +131,14 @@ func (m *Meter) runLongOperation(operation func() (starlark.Value, error)) (star
 	return m.awaitOperation(m.AdvanceStepCount, operation)
 }
 
+// RunLookup calls lookup, which may take long, and must neither use the Meter nor change a value. The thread reaches safe points meanwhile.
+func (m *Meter) RunLookup(lookup func() (starlark.Value, error)) (starlark.Value, error) {
+	m.beginOperation()
+	m.isLookingUp = true
+	defer func() { m.isLookingUp = false }()
+	return m.awaitOperation(func() {}, lookup)
+}
+
 // awaitOperation calls onStart on the thread's goroutine when operation starts.
 func (m *Meter) awaitOperation(onStart func(), operation func() (starlark.Value, error)) (starlark.Value, error) {
 	if m.OperationPermits == nil {
