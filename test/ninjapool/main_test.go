@@ -77,12 +77,18 @@ func (p *project) requireRuns(expected map[string]string, arguments ...string) s
 	p.t.Helper()
 	result := p.runNinja(arguments...)
 	result.RequireSuccess(p.t)
+	p.requireLocations(expected, result.Stderr)
+	return result.Stderr
+}
+
+// requireLocations is the check of requireRuns, for the output of a build.
+func (p *project) requireLocations(expected map[string]string, output string) {
+	p.t.Helper()
 	locations := map[string]string{}
-	for _, match := range explanationPattern.FindAllStringSubmatch(result.Stderr, -1) {
+	for _, match := range explanationPattern.FindAllStringSubmatch(output, -1) {
 		locations[match[1]] = map[string]string{"cache hit": "cache", "it ran on node": "node", "it runs on this machine": "client"}[match[2]]
 	}
-	require.Equal(p.t, expected, locations, result.Stderr)
-	return result.Stderr
+	require.Equal(p.t, expected, locations, output)
 }
 
 func (p *project) requireNoWork() {

@@ -5,6 +5,7 @@ package ninjapool_test
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
+	"allstop/test/harness/e2e"
 )
 
 func TestRemoteEdges(t *testing.T) {
@@ -138,20 +140,27 @@ func testManyFailures(t *testing.T, cluster *harness.Cluster) {
 	require.Equal(t, edgeCount, strings.Count(p.runNinja("-k", "0").Stdout, "FAILED"))
 }
 
-// In slowManifest, the client makes the change $edit while a runs.
-const slowManifest = "build a: run ../source\n  script = ../a.tool\nbuild trigger: run\n  script = sleep 1; $edit; touch trigger\n"
+// runWithEdit makes the client run edit while the tool of the edge a, which is script, waits on a node in `sleep $delay`.
+func runWithEdit(t *testing.T, cluster *harness.Cluster, source, script, edit, expectedLocation string) *project {
+	delay, releasePath := fmt.Sprintf("%d.%d", 700+len(t.Name()), os.Getpid()), filepath.Join(t.TempDir(), "released")
+	p := newProject(t, cluster, fmt.Sprintf("build a: run ../source\n  script = ../a.tool\nbuild trigger: run\n  script = until test -e '%s'; do sleep 0.02; done; %s; touch trigger\n", releasePath, edit),
+		map[string]string{"source": source, "a.tool": "delay=" + delay + "; " + script})
+	running := p.startNinja()
+	pid := e2e.WaitForProcess(t, "sleep", delay)
+	e2e.CreateFile(t, releasePath)
+	harness.WaitUntil(t, "the edit has ended", func() bool { _, err := os.Stat(p.getPath("out/trigger")); return err == nil })
+	require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
+	p.requireLocations(map[string]string{"a": expectedLocation, "trigger": "client"}, running.requireExit(0))
+	return p
+}
 
 func testFileCreatedMeanwhile(t *testing.T, cluster *harness.Cluster) {
-	p := newProject(t, cluster, slowManifest, map[string]string{"source": "", "a.tool": `echo appended >>side; [ "$IS_CLIENT" ] || sleep 3; touch a`})
-	p.writeFile("out/build.ninja", "edit = echo user >side\n"+p.readFile("out/build.ninja"))
-	p.requireRuns(map[string]string{"a": "client", "trigger": "client"})
+	p := runWithEdit(t, cluster, "", `echo appended >>side; [ "$IS_CLIENT" ] || sleep $delay; touch a`, "echo user >side", "client")
 	require.Equal(t, "user\nappended\n", p.readFile("out/side"))
 }
 
 func testSourceEditedMeanwhile(t *testing.T, cluster *harness.Cluster) {
-	p := newProject(t, cluster, slowManifest, map[string]string{"source": "old\n", "a.tool": "cat ../source >a; grep -q new a || sleep 3"})
-	p.writeFile("out/build.ninja", "edit = echo new >../source\n"+p.readFile("out/build.ninja"))
-	p.requireRuns(map[string]string{"a": "node", "trigger": "client"})
+	p := runWithEdit(t, cluster, "old\n", "cat ../source >a; grep -q new a || sleep $delay || true", "echo new >../source", "node")
 	// As under Ninja, the edit is not hidden by an output that was written after it.
 	p.runNinja().RequireSuccess(t)
 	require.Equal(t, "new\n", p.readFile("out/a"))

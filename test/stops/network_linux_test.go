@@ -41,7 +41,7 @@ def main():
     print("node:", get_node().name)
     values = [run_after_file("cut", "cat /proc/sys/kernel/random/uuid")]
     run_after_file("cut", "echo >read")
-    run_after_file("healed", "true")
+    run_after_file("killed", "true")
     return values
 `, "directory="+directory)
 	_, node, _ := strings.Cut(strings.TrimSpace(pool.Client.WaitForLog(build, "node:")), "node: ")
@@ -67,10 +67,9 @@ def main():
 		require.NoError(t, err)
 	}
 	require.Len(t, shown, 38, "a UUID in quotes")
+	// The cut stays, or the kernel would still deliver the records in the sockets of the killed node.
 	pool.GetDaemon(node).KillProcess()
-	pool.GetDaemon(node).StartProcess()
-	pool.Network.HealFaults()
-	e2e.CreateFile(t, filepath.Join(directory, "healed"))
+	e2e.CreateFile(t, filepath.Join(directory, "killed"))
 	pool.Client.RunAllstop("resume", build).RequireSuccess(t)
 	require.Contains(t, string(pool.Client.WaitForBuild(build).Result), shown)
 }

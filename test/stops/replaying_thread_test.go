@@ -121,16 +121,20 @@ func TestStopIsCompleteDuringReplayToACheckpoint(t *testing.T) {
 	cluster, build, count := startLongReplay(t)
 	var snapshot dapclient.Snapshot
 	attempt := 1
-	// A pause that follows the replay rightly finds the thread after its checkpoint. No pause may find it before.
+	// A pause that follows the replay rightly finds the thread after its checkpoint, where it must then stay. No pause may find it before.
 	harness.WaitUntil(t, "a pause precedes the end of the replay", func() bool {
 		cluster.RunAllstop("restart", build, "2").RequireSuccess(t)
 		attempt++
 		snapshot = cluster.PauseBuild(build)
 		worker := e2e.FindThread(t, snapshot, "work")
 		require.Equal(t, attempt, worker.Attempt)
-		if worker.Frames[0].Line != dapclient.FindLine(longReplaySource, "second = receive_message()") {
+		if worker.Frames[len(worker.Frames)-1].Line <= dapclient.FindLine(longReplaySource, "save_checkpoint") {
 			return true
 		}
+		log := cluster.RunAllstop("logs", build).RequireSuccess(t)
+		runDebugger(t, cluster, build, "info locals") // This waits for the end of any replay.
+		require.Equal(t, worker, e2e.FindThread(t, cluster.InspectBuild(build), "work"))
+		require.Equal(t, log, cluster.RunAllstop("logs", build).RequireSuccess(t))
 		cluster.RunAllstop("resume", build).RequireSuccess(t)
 		return false
 	})
