@@ -23,3 +23,14 @@ The script on the node instead gives the call one line, and reads that line itse
 
 `SIGTERM` for Make alone reaches only its direct children, so a recursive Make below a shell would keep its partial target. `SIGINT` may be ignored. A signal for the process group would reach the user's other processes.
 The supervisor therefore signals each descendant before it lists that one's children. Make then has its signal before a recipe exits, and the commands of a `trap` are spared.
+
+## Real projects
+
+Three local nodes on four shared cores, an empty cache, one run each. Plain `make -j4` and `allstop make` ran in the same path, from copies of one configured tree, and all files and modes were compared.
+
+| Project | Calls on the pool / on the client, at e8326789 | After these fixes | Files that differ, in both |
+|---|---|---|---|
+| xz 5.4.1 | 191 / 0 | 191 / 0 | None of 1,043 |
+| Git 2.39.5 with `-O0` | 505 / 2 | 505 / 2 | Of 5,559, `boilerplates.made`, which holds the date |
+
+One run of Git stayed local. It defines a macro as `/proc/self/exe`, which the client resolved to its own program, and an unrelated `.allstopignore` lay below that one's directory. A word in `/proc/self` now names no directory.

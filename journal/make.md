@@ -79,7 +79,7 @@ Each was shown beside plain `make`, and has a test in `test/makepool`. The fixes
 
 Two first attempts kept too much local: all of `/proc/self/fd`, which Clang reads, and the word `../..` of Automake's `distcheck`, which led to other projects' rules.
 
-Warnings from the pool have no colours.
+Warnings from the pool had no colours, until [J61](bugs/J61.md).
 
 These worked: xz out of tree under GNU make 4.4.1, byte for byte, with a node killed during a pause; its `configure` running again, `check` and `install`; timestamps after hits and with a source in the future; Ctrl-C with compilations on the pool;
 the loss and return of all nodes, and of the whole pool; an unreachable pool; a user other than root; set-user-ID programs, daemons and a terminal in recipes.

@@ -4,14 +4,17 @@ package makepool_test
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/creack/pty"
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/base/keyvalue"
 	"allstop/test/harness"
 )
 
@@ -146,4 +149,21 @@ func TestBuildRunsWithoutAStateDirectory(t *testing.T) {
 	p := newProject(t, harness.BorrowCluster(t), map[string]string{"Makefile": "all: unit.o\n", "unit.c": "int unit;\n", ".allstop": "a file\n"})
 	p.runMake().RequireSuccess(t)
 	require.FileExists(t, p.getPath("unit.o"))
+}
+
+func TestWarningsOnATerminalHaveColors(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, harness.BorrowCluster(t), map[string]string{"Makefile": "all: unit.o\n", "unit.c": "#warning text\nint unit;\n"})
+	reader, terminal, err := pty.Open()
+	require.NoError(t, err)
+	defer reader.Close()
+	command := p.newMakeCommand()
+	command.Env, command.Stderr = append(command.Env, "TERM=xterm"), terminal
+	command.Env = keyvalue.RemoveKeys(command.Env, "NO_COLOR", "GCC_COLORS")
+	require.NoError(t, command.Start())
+	terminal.Close()
+	output, _ := io.ReadAll(reader) // The end of a terminal is EIO.
+	require.NoError(t, command.Wait(), string(output))
+	require.Regexp(t, "\x1b\\[[0-9;]+m(\x1b\\[K)?warning: ", string(output))
+	require.Contains(t, []string{"node", "cache"}, listLocations(string(output))["unit.o"], string(output))
 }

@@ -75,6 +75,18 @@ func TestLimitsAndClosedDescriptorsOfARecipeApply(t *testing.T) {
 	require.Empty(t, listLocations(result.Stderr))
 }
 
+func TestOutputThatTheRecipeHasOpenKeepsItsInode(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, harness.BorrowCluster(t), map[string]string{
+		"Makefile": "all:\n>@{ $(CC) -MMD -MF unit.d -c unit.c -o unit.o; echo extra; } >>unit.d\n>@{ $(CC) -E -P unit.c -o unit.i; cat; } <unit.i\n",
+		"unit.c":   "int unit;\n", "unit.i": "old\n", "unit.d": "old\n",
+	})
+	result := p.runMake()
+	require.Equal(t, "int unit;\n", result.RequireSuccess(t))
+	require.Equal(t, 2, strings.Count(result.Stderr, " open\n"), result.Stderr)
+	require.Equal(t, "unit.o: unit.c\nextra\n", harness.ReadFile(t, p.getPath("unit.d")))
+}
+
 // startWaitingCompilation returns once recipe has a compilation that waits for the pool, all of whose slots are taken.
 func startWaitingCompilation(t *testing.T, recipe string) (p *project, client *exec.Cmd) {
 	cluster := harness.StartCluster(t, 3, "--slots", "1")

@@ -8,7 +8,11 @@ import (
 	"strings"
 )
 
-const shellOperators = ";&|()<>`"
+const (
+	shellOperators = ";&|()<>`"
+	// maxDirectoryCount bounds scriptVisitor.directories, and maxChainDepth the components that earlier ones add to each, so that the cost is linear.
+	maxDirectoryCount, maxChainDepth = 8, 16
+)
 
 // directoryWords precede the working directory of a shell, of cmake -E, or of a program such as tar or env.
 var directoryWords = []string{"cd", "pushd", "chdir", "-C", "--directory", "--chdir"}
@@ -95,8 +99,21 @@ func (v *scriptVisitor) visitWord(word string) {
 		}
 	}
 	if v.expectsDirectory {
-		v.directories = append(slices.DeleteFunc(v.directories, func(directory string) bool { return directory == resolved }), resolved)
+		v.enterDirectory(resolved, expanded)
 		v.expectsDirectory = false
+	}
+}
+
+// enterDirectory takes the argument name of one of directoryWords, and that name below the present directory.
+func (v *scriptVisitor) enterDirectory(resolved, name string) {
+	// So long a chain consists of the directories of separate subshells or programs.
+	if resolved = path.Clean(resolved); strings.Count(resolved, "/") > strings.Count(name, "/")+maxChainDepth {
+		resolved = name
+	}
+	v.directories = append(slices.DeleteFunc(v.directories, func(directory string) bool { return directory == resolved }), resolved)
+	if len(v.directories) > maxDirectoryCount {
+		// A script most often returns to its first directory.
+		v.directories = slices.Delete(v.directories, 1, 2)
 	}
 }
 

@@ -1,6 +1,7 @@
 package commandclassifier
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,5 +37,18 @@ func TestScriptWordsIncludeTheExpansionsOfAShell(t *testing.T) {
 		var words []string
 		VisitScriptWords(script, []string{"HOME=/home/user", "KEY=/overridden", "KEY=/keys/a", "PWD=/other"}, func(word string) { words = append(words, word) })
 		require.Contains(t, words, expected, script)
+	}
+}
+
+func TestScriptWordsGrowLinearlyWithTheDirectories(t *testing.T) {
+	for _, format := range []string{"cd module%d; touch stamp; cd ..; ", "tar -C ../x/module%d -c a; ", "(cd module%d && make); "} {
+		script, size := "cd /base; ", 0
+		for index := range 600 {
+			script += fmt.Sprintf(format, index)
+		}
+		var words []string
+		VisitScriptWords(script+"cat key", nil, func(word string) { words, size = append(words, word), size+len(word) })
+		require.Less(t, size, 500*len(script), format)
+		require.Contains(t, words, "/base/key", format)
 	}
 }

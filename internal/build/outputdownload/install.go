@@ -130,6 +130,10 @@ func (p *installationPlan) addChange(change *stagedChange) (err error) {
 		if !filestamp.NewStamp(info).GetChangeTime().Before(p.runTime) && !p.table.hasInstalled(change.Path, info) {
 			return newChangedError(change.Path)
 		}
+		// The second check fails on a file system without leases, where no output could be replaced otherwise.
+		if err := checkExclusiveUse(change.Path, info); err != nil && checkExclusiveUse(change.stagingPath, info) == nil {
+			return err
+		}
 		p.addEntry(change, &p.replacements, func(*transaction) error { return change.installEntry() })
 		return checkLinkCount(change.Path, info)
 	case !p.used.HasSameContent(change.Path, filestamp.NewStamp(info)):

@@ -115,20 +115,28 @@ func (b *build) formatOutput(outputPath string) string {
 
 // runOnPool installs the outputs of a successful run, or else returns why the compiler must run on this machine. CloseTask must follow.
 func (c *compilation) runOnPool(ctx context.Context) (response command.ProgramOutput, localReason string, err error) {
-	argv := []string{"/bin/sh", "-c", guardStandardInput(c.command.Text)}
 	c.Task = c.build.NewTask(c.output, func() (starlark.Tuple, int) { return listVariables(c.output, c.request.Argv, c.request.Directory) })
-	run := &poolsession.NodeRun{
-		Task: c.Task, FileConfig: c.describeFiles(), ReadFileClock: c.Staging.ReadFileClock, CPUCount: 1,
-		Fields: starlark.StringDict{"argv": value.NewStringList(argv), "env": poolsession.NewStringDict(c.variables), "cache": starlark.Bool(c.command.UncachedReason == "")},
-	}
+	run := c.newNodeRun(c.command.Text)
 	localReason, err = run.RepeatAttempt(ctx, func() (err error) {
 		response, err = c.runAndInstall(ctx, run)
 		return err
 	})
 	if err == nil {
+		if localReason == "" && len(response.Stderr) > 0 && c.request.ShowsColors && c.command.IsCompilation {
+			response.Stderr = c.readColoredWarnings(ctx, response.Stderr)
+		}
 		c.FinishThread("")
 	}
 	return response, localReason, err
+}
+
+// newNodeRun takes the command for a node.
+func (c *compilation) newNodeRun(text string) *poolsession.NodeRun {
+	argv := []string{"/bin/sh", "-c", guardStandardInput(text)}
+	return &poolsession.NodeRun{
+		Task: c.Task, FileConfig: c.describeFiles(), ReadFileClock: c.Staging.ReadFileClock, CPUCount: 1,
+		Fields: starlark.StringDict{"argv": value.NewStringList(argv), "env": poolsession.NewStringDict(c.variables), "cache": starlark.Bool(c.command.UncachedReason == "")},
+	}
 }
 
 func (c *compilation) describeFiles() userfiles.JobConfig {

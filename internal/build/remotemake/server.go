@@ -15,9 +15,9 @@ import (
 
 // compilerCall is an execution of a compiler.
 type compilerCall struct {
-	Directory     string
-	HasOtherUmask bool
-	Argv, Env     []string
+	Directory                  string
+	HasOtherUmask, ShowsColors bool
+	Argv, Env                  []string
 }
 
 // callServer offers each execution of a compiler or of the launcher to the pool. It implements command.ProgramObserver.
@@ -78,7 +78,7 @@ func (s *callServer) HandleExecution(execution command.Execution) (handling comm
 		handling.Substitute = func(ctx context.Context, process command.SleepingProcess) {
 			defer process.Wake(nil)
 			if isLauncher || isProgramOf(execution, process.ProgramPath) {
-				s.serveCall(ctx, compilerCall{execution.Directory, process.HasOtherUmask, execution.Argv, execution.Env}, process.Wake)
+				s.serveCall(ctx, compilerCall{execution.Directory, process.HasOtherUmask, showsColors(execution), execution.Argv, execution.Env}, process.Wake)
 			}
 		}
 	}

@@ -43,3 +43,9 @@ func TestAddingARuleNeverReleasesAFile(t *testing.T) {
 		}
 	}
 }
+
+func TestPathOfTheOwnProcessNamesNoDirectory(t *testing.T) {
+	var named []string
+	newPolicy(func(name string) { named = append(named, name) }).revealNamedPaths(JobConfig{Directory: "/", Arguments: []string{`-DPROGRAM="/proc/self/exe"`}})
+	require.Empty(t, named)
+}

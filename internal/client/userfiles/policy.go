@@ -59,6 +59,10 @@ func (p *policy) isTooBroad(directory string) bool {
 
 // revealNamedPath reveals a directory, or a file and its neighbors. With isProgram, those are the whole installation.
 func (p *policy) revealNamedPath(name string, isProgram bool) {
+	// The links there would lead to the files of this process, instead of the command's.
+	if strings.HasPrefix(name, "/proc/self/") {
+		return
+	}
 	name = resolveDirectory(name)
 	info, err := os.Stat(name)
 	isFile := err == nil && !info.IsDir()
