@@ -10,6 +10,8 @@ Ids: bazel-timeout-signal. Tier 3. Status: fixed
 
 **Fix** The process group gets `SIGTERM`, and `SIGKILL` after Bazel's default of 15 s. The API does not carry `--local_termination_grace_seconds`.
 
+The first version also sent the `SIGCONT` that other commands get, and the reproduction stayed wrong: Bazel's wrapper traps every signal, and then ran no trap for `SIGTERM`.
+
 **Test** `TestActionGetsSIGTERMAtItsTimeout`.
 
 **Cost** An action that ignores the signal lasts 15 s longer.

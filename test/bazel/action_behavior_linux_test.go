@@ -103,7 +103,7 @@ func TestActionLeavesNoTemporaryFileAndIsCached(t *testing.T) {
 func TestActionGetsSIGTERMAtItsTimeout(t *testing.T) {
 	t.Parallel()
 	c, _ := startEndpoint(t, harness.BorrowCluster(t))
-	command := reapitest.NewScript("trap 'echo diagnostics; exit 1' TERM; sleep 100005 & wait")
+	command := reapitest.NewScript("trap 'echo continued' CONT; trap 'echo diagnostics' TERM; sleep 100005 & wait; sleep 1")
 	response, err := c.ExecuteAction(c.UploadAction(&repb.Action{Timeout: durationpb.New(10 * time.Second)}, command, nil))
 	require.Equal(t, codes.DeadlineExceeded, status.Code(err))
 	require.Equal(t, "diagnostics\n", c.ReadContent(response.Result.StdoutDigest))

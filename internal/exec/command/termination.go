@@ -71,6 +71,8 @@ func selectTermination(process Process, cause EndCause) termination {
 		return termination{supervisor.SignalRequest{Signal: syscall.SIGTERM, AwaitsDescendants: true}, mesonGracePeriod, killFirstGroup}
 	case process.Convention == ConventionBazel && cause.IsTimeout:
 		return termination{supervisor.SignalRequest{Signal: syscall.SIGTERM}, bazelGracePeriod, killAll}
+	case process.Convention == ConventionBazel:
+		return termination{supervisor.SignalRequest{Signal: syscall.SIGTERM}, defaultGracePeriod, killAll}
 	case cause.IsTimeout:
 		return termination{scope: killAll}
 	case cause.Signal != 0:

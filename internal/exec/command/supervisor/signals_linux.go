@@ -31,7 +31,8 @@ func (j *job) handleSignalRequest(request SignalRequest) {
 		}
 		j.signalProcessGroup(request.Signal)
 		// A command in the background of the user's terminal is stopped by job control once it uses that terminal.
-		if j.request.Convention != pb.ProcessConvention_PROCESS_CONVENTION_MESON {
+		// The wrapper of a Bazel test traps SIGCONT too, and then misses SIGTERM.
+		if j.request.Convention != pb.ProcessConvention_PROCESS_CONVENTION_MESON && !j.request.isBazelAction() {
 			j.signalProcessGroup(unix.SIGCONT)
 		}
 	}
