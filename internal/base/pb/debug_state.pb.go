@@ -487,9 +487,11 @@ type StopRecord struct {
 	ClockNs       int64       `protobuf:"varint,8,opt,name=clock_ns,json=clockNs" json:"clock_ns,omitempty"`
 	Timing        *StopTiming `protobuf:"bytes,9,opt,name=timing" json:"timing,omitempty"`
 	// What a resume adds to EpochState.shown_hit_ids.
-	ShownHitIds   map[uint32]uint64 `protobuf:"bytes,10,rep,name=shown_hit_ids,json=shownHitIds" json:"shown_hit_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShownHitIds map[uint32]uint64 `protobuf:"bytes,10,rep,name=shown_hit_ids,json=shownHitIds" json:"shown_hit_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The hit of a thread that has ended in the step. No event log has it, and its node may leave during the stop.
+	EndedThreadHit *Hit `protobuf:"bytes,11,opt,name=ended_thread_hit,json=endedThreadHit" json:"ended_thread_hit,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StopRecord) Reset() {
@@ -592,12 +594,19 @@ func (x *StopRecord) GetShownHitIds() map[uint32]uint64 {
 	return nil
 }
 
+func (x *StopRecord) GetEndedThreadHit() *Hit {
+	if x != nil {
+		return x.EndedThreadHit
+	}
+	return nil
+}
+
 var File_allstop_v1_debug_state_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_debug_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1callstop/v1/debug_state.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\x1a\x19allstop/v1/snapshot.proto\"\xec\x03\n" +
+	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x19allstop/v1/snapshot.proto\"\xec\x03\n" +
 	"\n" +
 	"DebugState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x124\n" +
@@ -643,7 +652,7 @@ const file_allstop_v1_debug_state_proto_rawDesc = "" +
 	"\tHitCursor\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x15\n" +
-	"\x06hit_id\x18\x03 \x01(\x04R\x05hitId\"\xc9\x03\n" +
+	"\x06hit_id\x18\x03 \x01(\x04R\x05hitId\"\x84\x04\n" +
 	"\n" +
 	"StopRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -656,7 +665,8 @@ const file_allstop_v1_debug_state_proto_rawDesc = "" +
 	"\bclock_ns\x18\b \x01(\x03R\aclockNs\x12.\n" +
 	"\x06timing\x18\t \x01(\v2\x16.allstop.v1.StopTimingR\x06timing\x12K\n" +
 	"\rshown_hit_ids\x18\n" +
-	" \x03(\v2'.allstop.v1.StopRecord.ShownHitIdsEntryR\vshownHitIds\x1a>\n" +
+	" \x03(\v2'.allstop.v1.StopRecord.ShownHitIdsEntryR\vshownHitIds\x129\n" +
+	"\x10ended_thread_hit\x18\v \x01(\v2\x0f.allstop.v1.HitR\x0eendedThreadHit\x1a>\n" +
 	"\x10ShownHitIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
@@ -686,6 +696,7 @@ var file_allstop_v1_debug_state_proto_goTypes = []any{
 	nil,                    // 8: allstop.v1.StopRecord.ShownHitIdsEntry
 	(*Breakpoint)(nil),     // 9: allstop.v1.Breakpoint
 	(*StopTiming)(nil),     // 10: allstop.v1.StopTiming
+	(*Hit)(nil),            // 11: allstop.v1.Hit
 }
 var file_allstop_v1_debug_state_proto_depIdxs = []int32{
 	2,  // 0: allstop.v1.DebugState.sessions:type_name -> allstop.v1.DebugSession
@@ -699,11 +710,12 @@ var file_allstop_v1_debug_state_proto_depIdxs = []int32{
 	4,  // 8: allstop.v1.StopRecord.published_hits:type_name -> allstop.v1.HitCursor
 	10, // 9: allstop.v1.StopRecord.timing:type_name -> allstop.v1.StopTiming
 	8,  // 10: allstop.v1.StopRecord.shown_hit_ids:type_name -> allstop.v1.StopRecord.ShownHitIdsEntry
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 11: allstop.v1.StopRecord.ended_thread_hit:type_name -> allstop.v1.Hit
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_debug_state_proto_init() }
@@ -711,6 +723,7 @@ func file_allstop_v1_debug_state_proto_init() {
 	if File_allstop_v1_debug_state_proto != nil {
 		return
 	}
+	file_allstop_v1_epoch_proto_init()
 	file_allstop_v1_interpreter_proto_init()
 	file_allstop_v1_snapshot_proto_init()
 	type x struct{}

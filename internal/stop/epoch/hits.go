@@ -2,10 +2,12 @@ package epoch
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
 	"allstop/internal/base/ids"
+	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
 	"allstop/internal/stop/snapshot"
 )
@@ -25,11 +27,12 @@ func identifyHit(hit *pb.Hit) hitIdentity {
 
 // mergeHits returns added, and those of published that added does not repeat.
 func mergeHits(published, added []*pb.Hit) []*pb.Hit {
-	repeated := map[hitIdentity]bool{}
+	if len(published) == 0 {
+		return added
+	}
+	repeated := make(map[hitIdentity]bool, len(added))
 	for _, hit := range added {
-		if hit.FirstId != 0 {
-			repeated[identifyHit(hit)] = true
-		}
+		repeated[identifyHit(hit)] = true
 	}
 	return append(slices.DeleteFunc(slices.Clone(published), func(hit *pb.Hit) bool { return repeated[identifyHit(hit)] }), added...)
 }
@@ -80,4 +83,15 @@ func collectFirstHitIDs(hits []*pb.Hit) map[uint32]uint64 {
 		}
 	}
 	return firstIDs
+}
+
+// copyEndedThreadHit returns pb.StopRecord.EndedThreadHit, or nil.
+func copyEndedThreadHit(hits []*pb.Hit) *pb.Hit {
+	index := slices.IndexFunc(hits, func(hit *pb.Hit) bool { return hit.Reason == pb.HitReason_HIT_REASON_STEP_ENDED })
+	if index < 0 {
+		return nil
+	}
+	hit := hits[index].CloneVT()
+	hit.Text = fmt.Sprintf("%.*s", limits.RecordedErrorSize, hit.Text)
+	return hit
 }

@@ -114,3 +114,20 @@ func TestSuccessorShowsTheEndOfAStepThatWasNotSaved(t *testing.T) {
 	require.Len(t, f.GetRevision().Snapshot.Hits, 1)
 	require.False(t, f.GetRevision().Snapshot.StepCancelled)
 }
+
+func TestSuccessorShowsOnceThatAStepHasEndedItsThread(t *testing.T) {
+	for _, hasNodeLeft := range []bool{true, false} {
+		f := newFixture(t, 1)
+		f.pauseBuild()
+		f.confirmNodes(0)
+		hits := []*pb.Hit{{Id: 10, Thread: 5, Reason: pb.HitReason_HIT_REASON_STEP_ENDED, StepId: f.stepThread(1).Id}}
+		f.requestStop(0)
+		f.sendReport(0, f.newReport(0, hits...))
+		f.failOver(f.ExportState()(), &pb.GateStatus{Mode: pb.Mode_MODE_STOP, Epoch: 2, EndedEpoch: 1})
+		if hasNodeLeft {
+			hits = nil
+		}
+		f.sendReport(0, f.newReport(0, hits...))
+		require.Len(t, f.GetRevision().Snapshot.Hits, 1, "hasNodeLeft = %t", hasNodeLeft)
+	}
+}

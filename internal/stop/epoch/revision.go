@@ -82,7 +82,12 @@ func (c *Coordinator) mergeMembers(publishedHits []*pb.Hit) *revision {
 	return r
 }
 
-func (c *Coordinator) buildFirstRevision() *revision { return c.mergeMembers(nil) }
+func (c *Coordinator) buildFirstRevision() *revision {
+	if hit := c.stop.record.GetEndedThreadHit(); hit != nil && c.stop.continuesRecord {
+		return c.mergeMembers([]*pb.Hit{hit})
+	}
+	return c.mergeMembers(nil)
+}
 
 // listKnownThreads takes the threads of a shard without a report from the thread table.
 func (c *Coordinator) listKnownThreads(id ids.Shard, shard *snapshot.Shard) {

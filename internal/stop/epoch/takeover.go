@@ -239,6 +239,7 @@ func (c *Coordinator) ExportState() func() *pb.EpochState {
 				Epoch: r.Snapshot.Epoch, Revision: r.Snapshot.Revision, Digest: r.computeDigest(), PublishedHits: r.hitCursors,
 				StepId: stepID, StepCancelled: r.Snapshot.StepCancelled, PausedBy: r.Snapshot.PausedBy,
 				ClockNs: r.Snapshot.ClockNs, Timing: r.Snapshot.Timing, ShownHitIds: collectFirstHitIDs(r.Snapshot.Hits),
+				EndedThreadHit: copyEndedThreadHit(r.Snapshot.Hits),
 			}
 			return state
 		}

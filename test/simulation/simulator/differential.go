@@ -248,5 +248,10 @@ func describeHitThreads(stop *debugger.Stop) (descriptions []string) {
 			descriptions = append(descriptions, fmt.Sprint(thread.Name, " ", thread.Attempt, hit.Reason, thread.Activity, thread.Frames))
 		}
 	}
+	for _, hit := range stop.GetSnapshot().Hits {
+		if hit.Reason == pb.HitReason_HIT_REASON_STEP_ENDED {
+			descriptions = append(descriptions, hit.Reason.String())
+		}
+	}
 	return descriptions
 }
