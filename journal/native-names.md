@@ -30,7 +30,7 @@ I first assumed that a declaration is a child of its block. The generator showed
 
 Three gaps remain, and GDB shares them:
 
-- GCC 12 omits a using declaration in a template, so the name means the outer variable. Nothing in the debug information shows that it was there.
+- GCC 12 [omits some declarations in templates](bugs/omitted-declarations.md), so the name means the outer variable. Nothing in the debug information shows that they were there.
 - A variable of a namespace counts before its declaration, since the order of headers is unknown.
 - In one optimized clone of a template, GCC located a variable in a stack slot that it wrote later. The generator's locals are `volatile` for that reason, and another test compares optimized values with GDB's.
 

@@ -33,6 +33,7 @@ func (e editor) evaluateInContext(frame dap.StackFrame, expression, context stri
 func TestEditorReadsLargeValuesAndHiddenGlobals(t *testing.T) {
 	e, frame := stopInParse(t, `#include <string>
 struct { int size = 5; char buffer[4 << 20]; } arena;
+struct { int id = 8; long padding[24]; } rows[600];
 int count = 7;
 int parse(int depth) {
   std::string text;
@@ -50,6 +51,9 @@ int main() { return parse(0); }
 	require.Equal(t, "5", values["size"])
 	require.Equal(t, `0 '\000'`, values["buffer 499"])
 	require.Contains(t, values["buffer ..."], "only the first 500")
+	var rows dap.VariablesResponseBody
+	require.NoError(t, e.CallAdapter(harness.NewContext(t), "variables", dapclient.Object{"variablesReference": e.evaluateInContext(frame, "rows", "watch").VariablesReference, "start": 499, "count": 1}, &rows))
+	require.Contains(t, rows.Variables[0].Value, "id = 8")
 	e.continueToEnd()
 }
 

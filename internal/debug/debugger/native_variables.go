@@ -21,9 +21,10 @@ import (
 type NativePosition struct {
 	pid, tid uint32
 	code     codePosition
-	// occurrence counts the frames further in that have the function and the address of code.
+	// occurrence counts the frames further in that match code.
 	occurrence int
-	isInlined  bool
+	// outerCount is 0 unless the frame is among the first ones, which share the thread's address. It then counts the rest of those, and itself.
+	outerCount int
 }
 
 // codePosition has what a frame has in common with GDB's.
@@ -46,31 +47,32 @@ func (p codePosition) hasAddressOf(other codePosition) bool {
 	return (other.pageOffset-p.pageOffset)%minPageSize <= 1
 }
 
+// matchesFrame allows for GDB's other spelling of a function.
 func (p codePosition) matchesFrame(other codePosition) bool {
-	return p.hasAddressOf(other) && p.function == other.function
+	return p.hasAddressOf(other) && (p.function == other.function || p.line == other.line || p.line == 0)
 }
 
-// findFrame returns the index of the frame of p among GDB's frames, or -1. GDB may spell a function differently, and it lacks an
-// inlined call at an entry that precedes the call's own code. So a line identifies only a function that is not inlined.
+// findFrame returns the index of the frame of p among GDB's frames, or -1. At the thread's own address, GDB can have more or
+// fewer inlined calls, since an entry can precede the code of its call. So those frames are counted from the outermost.
 func (p NativePosition) findFrame(frames []codePosition) int {
-	isMatch := p.code.matchesFrame
-	if !p.isInlined && !slices.ContainsFunc(frames, isMatch) {
-		isMatch = func(other codePosition) bool {
-			return p.code.hasAddressOf(other) && (p.code.line == other.line || p.code.line == 0)
+	if p.outerCount > 0 && p.code.line > 0 {
+		count := 0
+		for count < len(frames) && frames[count].pageOffset == frames[0].pageOffset {
+			count++
 		}
-	}
-	var indexes []int
-	for index, frame := range frames {
-		if isMatch(frame) {
-			indexes = append(indexes, index)
+		if index := count - p.outerCount; index >= 0 && p.code.matchesFrame(frames[index]) {
+			return index
 		}
-	}
-	// Code without lines has no variables of its own, so any frame at its address evaluates an expression alike.
-	isAmbiguous := p.code.line > 0 && slices.ContainsFunc(indexes, func(index int) bool { return frames[index].function != frames[indexes[0]].function })
-	if p.occurrence >= len(indexes) || isAmbiguous {
 		return -1
 	}
-	return indexes[p.occurrence]
+	for index, frame := range frames {
+		if p.code.matchesFrame(frame) {
+			if p.occurrence--; p.occurrence < 0 {
+				return index
+			}
+		}
+	}
+	return -1
 }
 
 // newNativePosition returns the position of the frame with index in thread.
@@ -79,10 +81,13 @@ func newNativePosition(process *pb.NativeProcess, thread *pb.NativeThread, index
 		return newCodePosition(frame.Address, frame.Function, frame.Line)
 	}
 	position := NativePosition{pid: process.Pid, tid: thread.Tid, code: getCode(thread.Frames[index])}
-	if index+1 < len(thread.Frames) {
-		caller := thread.Frames[index+1]
-		position.isInlined = caller.Address == thread.Frames[index].Address && caller.Function != thread.Frames[index].Function
+	// In a recursion, GDB also has that address for the callers that return to it. A stack that is cut may lack some of those.
+	first := thread.Frames[0]
+	count := slices.IndexFunc(thread.Frames, func(frame *pb.NativeFrame) bool { return first.Address-frame.Address > 1 })
+	if count < 0 && thread.Error == "" {
+		count = len(thread.Frames)
 	}
+	position.outerCount = max(count-index, 0)
 	for _, inner := range thread.Frames[:index] {
 		if position.code.matchesFrame(getCode(inner)) {
 			position.occurrence++

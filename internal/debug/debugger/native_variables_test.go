@@ -1,6 +1,7 @@
 package debugger
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,19 +9,16 @@ import (
 	"allstop/internal/base/pb"
 )
 
-func TestFrameIsNeverTakenForAnotherFunctionOfItsLine(t *testing.T) {
-	thread := &pb.NativeThread{Frames: []*pb.NativeFrame{{Function: "cap_size", Line: 4, Address: 0x108d}, {Function: "parse", Line: 4, Address: 0x108d}}}
-	inlined, caller := newNativePosition(&pb.NativeProcess{}, thread, 0), newNativePosition(&pb.NativeProcess{}, thread, 1)
-	listFrames := func(functions ...string) (frames []codePosition) {
-		for _, function := range functions {
-			frames = append(frames, newCodePosition(0x5508d, function, 4))
+func TestFrameIsNeverTakenForAnotherAtItsAddress(t *testing.T) {
+	thread := &pb.NativeThread{Frames: []*pb.NativeFrame{
+		{Function: "Inner::run", Line: 4, Address: 0x108d}, {Function: "Outer::run", Line: 4, Address: 0x108d},
+		{Function: "{{closure}}", Line: 7, Address: 0x1100}, {Function: "main", Line: 9, Address: 0x1100},
+	}}
+	callers := []codePosition{newCodePosition(0x55101, "{closure#0}", 7), newCodePosition(0x55101, "main", 9)}
+	for count, expected := range map[int][]int{1: {-1, 0, 1, 2}, 2: {0, 1, 2, 3}, 3: {1, 2, 3, 4}} {
+		frames := append(slices.Repeat([]codePosition{newCodePosition(0x5508d, "run", 4)}, count), callers...)
+		for index := range thread.Frames {
+			require.Equal(t, expected[index], newNativePosition(&pb.NativeProcess{}, thread, index).findFrame(frames), "frame %d, with %d frames of GDB at the address", index, count)
 		}
-		return frames
 	}
-	require.Equal(t, -1, inlined.findFrame(listFrames("parse")))
-	require.Equal(t, 0, caller.findFrame(listFrames("parse")))
-	require.Equal(t, 0, inlined.findFrame(listFrames("cap_size", "parse")))
-	require.Equal(t, 1, caller.findFrame(listFrames("cap_size", "parse")))
-	require.Equal(t, 0, caller.findFrame(listFrames("alias_of_parse")))
-	require.Equal(t, -1, caller.findFrame(listFrames("cap_size", "alias_of_parse")))
 }

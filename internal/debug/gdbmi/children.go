@@ -14,6 +14,9 @@ import (
 // maxSummarySize is the size in bytes after which a summary lists no further child.
 const maxSummarySize = 200
 
+// maxSliceSize bounds the bytes of the listed elements of one array.
+const maxSliceSize = 256 << 20
+
 // placeholderPattern matches what a variable object has in place of the value of a structure, a container or an array.
 var placeholderPattern = regexp.MustCompile(`^(\{\.\.\.\}|\[\d+\])$`)
 
@@ -75,6 +78,11 @@ func (f Frame) shortenArray(ctx context.Context, array variable) (_ variable, is
 	if err != nil {
 		return array, false, err
 	}
-	object, err := f.runCommand(ctx, "-var-create", "- * "+QuoteArgument(fmt.Sprintf("(%s)[0]@%d", path.GetField("path_expr").Text, maxChildCount)))
+	// The operator @ reads the elements, which can exceed the size that is worth printing.
+	var object Value
+	err = f.Session.runWithSetting(ctx, "max-value-size", fmt.Sprint(maxSliceSize), fmt.Sprint(printedValueSize), func() (err error) {
+		object, err = f.runCommand(ctx, "-var-create", "- * "+QuoteArgument(fmt.Sprintf("(%s)[0]@%d", path.GetField("path_expr").Text, maxChildCount)))
+		return err
+	})
 	return newVariable(array.Name, object), true, err
 }

@@ -23,8 +23,8 @@ const (
 	loadTimeout = 5 * time.Minute
 	// valueTimeout bounds a command that reads a value. A pretty-printer can loop forever in a container that is not constructed yet.
 	valueTimeout = 15 * time.Second
-	// printedElementCount is GDB's default limit on the characters or elements of one value.
-	printedElementCount = 200
+	// printedElementCount and printedValueSize are GDB's default limits on the characters or elements of one value, and on its bytes.
+	printedElementCount, printedValueSize = 200, 64 << 10
 )
 
 // Session is one GDB. Only Close and IsClosed are safe for concurrent use.
@@ -99,6 +99,16 @@ func (s *Session) runWithTimeout(ctx context.Context, timeout time.Duration, for
 	case <-s.ctx.Done():
 	}
 	return Value{}, context.Cause(s.ctx)
+}
+
+// runWithSetting calls run while GDB's setting name has value, and then gives it defaultValue.
+func (s *Session) runWithSetting(ctx context.Context, name, value, defaultValue string, run func() error) error {
+	if _, err := s.RunCommand(ctx, "-gdb-set %s %s", name, value); err != nil {
+		return err
+	}
+	runErr := run()
+	_, err := s.RunCommand(ctx, "-gdb-set %s %s", name, defaultValue)
+	return cmp.Or(runErr, err)
 }
 
 // IsClosed reports whether the session has ended for any reason.

@@ -1,7 +1,6 @@
 package gdbmi
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -69,12 +68,11 @@ func (f Frame) QueryValue(ctx context.Context, query *pb.Query) (*pb.QueryResult
 		return result, err
 	}
 	// GDB has cut a string. Without its limit, a large container would outlast valueTimeout.
-	if _, err := f.Session.RunCommand(ctx, "-gdb-set print elements unlimited"); err != nil {
-		return nil, err
-	}
-	result, err = f.queryPrintedValue(ctx, query)
-	_, resetErr := f.Session.RunCommand(ctx, "-gdb-set print elements %d", printedElementCount)
-	return result, cmp.Or(err, resetErr)
+	err = f.Session.runWithSetting(ctx, "print elements", "unlimited", fmt.Sprint(printedElementCount), func() (err error) {
+		result, err = f.queryPrintedValue(ctx, query)
+		return err
+	})
+	return result, err
 }
 
 func (f Frame) queryPrintedValue(ctx context.Context, query *pb.Query) (*pb.QueryResult, error) {

@@ -31,6 +31,7 @@ type declarationTable struct {
 var tagsWithParents = []dwarf.Tag{
 	dwarf.TagNamespace, dwarf.TagClassType, dwarf.TagStructType, dwarf.TagUnionType, dwarf.TagEnumerationType, dwarf.TagEnumerator, dwarf.TagTypedef,
 	dwarf.TagSubprogram, dwarf.TagInlinedSubroutine, dwarf.TagLexDwarfBlock, dwarf.TagVariable, dwarf.TagMember,
+	dwarf.TagTemplateValueParameter, dwarf.TagTemplateTypeParameter,
 }
 
 // tableLevel is an entry around the one that readDeclarationTable has reached.

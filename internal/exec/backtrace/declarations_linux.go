@@ -33,6 +33,11 @@ func (d declaration) isBlock() bool {
 	return d.hasTag(dwarf.TagSubprogram, dwarf.TagInlinedSubroutine, dwarf.TagLexDwarfBlock)
 }
 
+func (d declaration) isRust() bool {
+	const rustLanguage = 0x1c
+	return d.file.findRoot(d.getCanonical().Offset).Val(dwarf.AttrLanguage) == int64(rustLanguage)
+}
+
 // followReference returns the declaration to which the first of attributes that d has refers.
 func (d declaration) followReference(attributes ...dwarf.Attr) declaration {
 	for _, attribute := range attributes {

@@ -91,6 +91,8 @@ func (p sourcePosition) resolveName(name string) (resolvedName, error) {
 	for index := 1; index < len(identifiers) && err == nil && (found.exists() || index == 1 && identifiers[0] == ""); index++ {
 		if isNamedValue(found.declaration) {
 			return found, nil // A symbol has the whole name.
+		} else if found.hasTag(dwarf.TagTemplateTypeParameter) && found.getParent().isClass() {
+			return resolvedName{}, newClassParameterError(found.getName())
 		}
 		inner := &nameSearch{sourcePosition: p, nameQuery: newQuery(index), fullName: strings.Join(identifiers[index:], "::")}
 		found, err = inner.searchScope(found.declaration)
@@ -98,10 +100,18 @@ func (p sourcePosition) resolveName(name string) (resolvedName, error) {
 	if err == nil && !found.exists() {
 		found, err = search.searchOtherScopes()
 	}
+	if found.hasTag(dwarf.TagTemplateValueParameter) && found.getParent().isClass() {
+		return resolvedName{}, newClassParameterError(found.getName())
+	}
 	if err == nil && !found.exists() {
 		err = fmt.Errorf("no variable %s is visible here", name)
 	}
 	return found, err
+}
+
+// newClassParameterError refuses the parameter of a class template. A partial specialization has those of the primary template in its entry.
+func newClassParameterError(name string) error {
+	return fmt.Errorf("a condition cannot read %s, which the debug information names as a parameter of a class template", name)
 }
 
 // nameSearch is the search for the first identifier of fullName, from the inside out. It ends with the first certain match.
@@ -161,6 +171,11 @@ func (s *nameSearch) searchEnclosingScopes() (resolvedName, error) {
 	if s.searchFunction(); s.isEnded {
 		return s.getResult()
 	}
+	if s.getFunction().isRust() {
+		s.searchRustModule()
+		return s.getResult()
+	}
+	s.searchBefriendingClasses()
 	if function := s.getFunction(); function.Val(dwarf.AttrAbstractOrigin) != nil {
 		s.addMatches(s.selectDeclarations(s.getTable().orphans[s.name]), false, false)
 	}
@@ -198,11 +213,12 @@ func (s *nameSearch) searchFunction() {
 	}
 	certainLine := 0
 	for _, block := range s.blocks {
-		children := s.listBlockChildren(block)
+		children, isHidden := s.listBlockChildren(block), s.isEnded
+		// A block has two variables of one name for a pattern of Rust with a guard.
 		for _, found := range s.removeLaterLocals(s.selectDeclarations(children)) {
 			if mayBeHoisted(found.declaration, block) {
 				hoisted = append(hoisted, found)
-			} else if !s.isEnded {
+			} else if !isHidden {
 				s.addMatches([]match{found}, true, true)
 				certainLine = s.getLine(found.declaration)
 			}
@@ -276,6 +292,43 @@ func (s *nameSearch) searchEnclosingClass(class declaration) {
 	s.addMatches(matches, false, len(matches) == 0 || !matches[0].isInherited || !strings.Contains(class.getQualifiedName(), "<"))
 }
 
+// searchBefriendingClasses allows for a friend that is defined in its class, and so sees its static members. The debug information
+// has it in the namespace, and only a parameter of that class can make it callable.
+func (s *nameSearch) searchBefriendingClasses() {
+	function := s.getFunction()
+	if function.getCanonical().getParent().isClass() || !function.file.IsCPlusPlus(function.getCanonical().Entry) {
+		return
+	}
+	for _, parameter := range function.listInstanceChildren() {
+		if parameter.Tag != dwarf.TagFormalParameter {
+			continue
+		}
+		class := parameter.getType()
+		if class.hasTag(dwarf.TagPointerType, dwarf.TagReferenceType, dwarf.TagRvalueReferenceType) {
+			class = class.getType()
+		}
+		if class.isClass() && s.getLine(class) > 0 && s.getLine(class) <= s.line {
+			matches, _ := s.searchClass(class, 0)
+			s.addMatches(slices.DeleteFunc(matches, func(found match) bool { return isDataMember(found.declaration) }), false, false)
+		}
+	}
+}
+
+// searchRustModule searches the items of the function and of its module. The debug information has no `use` and no constant, so
+// a name in any other module needs its path. Functions, closures and impl blocks are namespaces, the last two with a name in braces.
+func (s *nameSearch) searchRustModule() {
+	scope, table := s.getFunction().getCanonical(), s.getTable()
+	for isFunction := true; scope.exists() && !s.isEnded; scope = scope.getParent() {
+		name, _, _ := strings.Cut(scope.getName(), "<")
+		s.addMatches(s.searchNamespaces(table, []string{strings.TrimSuffix(scope.getQualifiedName(), scope.getName()) + name}), false, true)
+		isNested := strings.HasPrefix(name, "{")
+		if !isFunction && !isNested && scope.Tag == dwarf.TagNamespace {
+			return
+		}
+		isFunction = isNested && !strings.HasPrefix(name, "{impl")
+	}
+}
+
 // searchEnclosingNamespace includes the names that a using directive on the way nominates, if they come from within the namespace.
 func (s *nameSearch) searchEnclosingNamespace(qualifiedName string) {
 	table := s.getTable()
@@ -333,13 +386,17 @@ func (s *nameSearch) searchScope(scope declaration) (resolvedName, error) {
 	return s.getResult()
 }
 
-// searchOtherScopes accepts the only variable or constant of the unit whose name ends with fullName. Rust describes no `use`.
+// searchOtherScopes accepts the only variable or constant of the unit whose qualified name ends with fullName. A name without a
+// qualifier may be a macro or a constant that the debug information lacks, so the error only suggests that one.
 func (s *nameSearch) searchOtherScopes() (resolvedName, error) {
 	s.matches = nil
 	for _, d := range s.getTable().constants[s.fullName[strings.LastIndex(s.fullName, ":")+1:]] {
 		if strings.HasSuffix("::"+d.getQualifiedName(), "::"+s.fullName) {
 			s.addMatches([]match{{declaration: d}}, false, true)
 		}
+	}
+	if len(s.matches) > 0 && s.name == s.fullName {
+		return resolvedName{}, fmt.Errorf("no variable %s is visible here; the program has %s", s.name, describeDeclaration(s.matches[0].declaration))
 	}
 	return s.getResult()
 }

@@ -5,8 +5,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"allstop/internal/exec/command"
+	"allstop/test/harness/knownbug"
 )
 
 // listLoggedMessages returns the messages of a logpoint at marker in a run of program.
@@ -43,4 +45,26 @@ func TestNameThatAnotherModuleMayDefineIsAnError(t *testing.T) {
 		listLoggedMessages(t, program, "unique.cc", "static", "{last_id}"))
 	assert.Equal(t, []string{"<error: count may mean ::count, or belong to std::runtime_error, whose names the debug information lacks> 5"},
 		listLoggedMessages(t, program, "unique.cc", "incomplete", "{count} {::count}"))
+}
+
+func TestNameWithAMisleadingScopeIsAnError(t *testing.T) {
+	t.Parallel()
+	program := compileProgram(t, "g++ -g -std=c++17 omitted.cc")
+	assert.Contains(t, listLoggedMessages(t, program, "omitted.cc", "specialization", "{Columns}")[0], "parameter of a class template")
+	assert.Equal(t, []string{"<error: height may mean ::Widget::height or ::height> 200"}, listLoggedMessages(t, program, "omitted.cc", "friend", "{height} {Widget::height}"))
+}
+
+func TestConstantThatGCCOmitsDoesNotReadAGlobal(t *testing.T) {
+	t.Parallel()
+	messages := listLoggedMessages(t, compileProgram(t, "g++ -g -std=c++17 omitted.cc"), "omitted.cc", "constant", "{width}")
+	require.Len(t, messages, 1)
+	knownbug.AllowFailure(t, "omitted-declarations", true, messages[0] == "100" || strings.HasPrefix(messages[0], "<error"))
+}
+
+func TestNamesInRustStayWithinTheirModule(t *testing.T) {
+	t.Parallel()
+	program := compileProgram(t, "rustc -g names.rs")
+	assert.Regexp(t, `^80 200 <error: no variable LIMIT is visible here.*> <error: no variable SIZE is visible here; the program has ::names::disk::SIZE>$`,
+		listLoggedMessages(t, program, "names.rs", "module", "{PORT} {disk::LIMIT} {LIMIT} {SIZE}")[0])
+	assert.Regexp(t, `^70 (9|<error: level may mean .*)$`, listLoggedMessages(t, program, "names.rs", "guard", "{DEPTH} {level}")[0])
 }

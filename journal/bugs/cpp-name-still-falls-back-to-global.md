@@ -1,0 +1,1 @@
+omitted-declarations.md

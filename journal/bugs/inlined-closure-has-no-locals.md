@@ -1,0 +1,1 @@
+inlined-frame-has-locals-of-caller.md

@@ -1,0 +1,1 @@
+large-member-array-hang.md
