@@ -35,7 +35,7 @@ the tracer cannot tell a periodic timer from one that its handler sets again, an
 
 On 8 shared cores, alternating, a small C++ command took 10.2 and 8.2 ms with a breakpoint before, and 11.5 and 9.9 ms after; 4.7 ms without one. A false condition did not change.
 The search runs once for each file, machine and build. On the busy machine it took 0.15 s for the C library, which has 26 sites, and 0.74 s for `cc1plus`, which has none.
-A wrapper whose number is an argument, such as `syscall`, stops at each call. Code without call frame information, such as a JIT compiler's, is not searched.
+A wrapper whose number is an argument, such as `syscall`, stops at each call. Code with neither call frame information nor a symbol, such as a JIT compiler's, is not searched.
 
 | Row | End | Test |
 |---|---|---|

@@ -12,3 +12,6 @@
 x86asm now only names the operation, and only if its length agrees. An instruction that the table marks as invalid, as APX or as different among processors is refused, and never copied.
 
 The tests compare length, branches and operands relative to `rip` with `objdump`. Of 731,926 instructions in Debian's libc, libm, libmvec and libstdc++, none differs and 3 are refused. 40,000 random encodings after 23 prefixes agree too.
+
+As a check of the whole follower, 226 of GoogleTest's own tests, with its death tests, were built with `g++ -O3 -march=native -fcf-protection`. With logpoints on 600 random lines and seven functions of the C library, they gave the same verdicts as without, in two runs of about 280,000 hits.
+The first took 204 s and the second 116 s, after the line queries of a module had begun to share their tables; the load of the host differed too.

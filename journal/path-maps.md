@@ -36,7 +36,7 @@ Ten layouts under GCC and Clang gave the bytes of a local mapped build, also aft
 A checkout that is reached through a link is not mapped, because the flags have its real path.
 
 A breakpoint by absolute path never hit in a file of Clang that has no parent in common with the directory of its compilation, as with `/src` and `/build`, with or without the flag. Go's `debug/dwarf` joins even an absolute name of DWARF 5 to its directory.
-The unit's own name now corrects that (`TestAbsolutePathMatchesInAUnitOfClangFromAnotherDirectory`). A skeleton of split DWARF has no such name, which was not tried.
+The unit's own name now corrects that (`TestAbsolutePathMatchesInAUnitOfClangFromAnotherDirectory`). A skeleton of split DWARF [takes it from its split unit](bugs/J24.md).
 
 ## Details beyond the manual
 

@@ -67,9 +67,20 @@ func newDebugInfo(file *mappedFile, files *debugFiles) *debugInfo {
 		}
 		if ranges, _ := data.Ranges(entry); len(ranges) > 0 {
 			info.units = append(info.units, compileUnit{entry, ranges, sync.OnceValue(func() unitTree {
-				return cmp.Or(files.loadSplitUnit(file, entry), unitTree{data: data, offset: entry.Offset})
+				tree := cmp.Or(files.loadSplitUnit(file, entry), unitTree{data: data, offset: entry.Offset})
+				tree.copyName(entry)
+				return tree
 			})})
 		}
+	}
+}
+
+// copyName gives a skeleton the name of its unit t, which getSourcePath needs.
+func (t unitTree) copyName(skeleton *dwarf.Entry) {
+	reader := t.data.Reader()
+	reader.Seek(t.offset)
+	if root, _ := reader.Next(); root != nil && root.AttrField(dwarf.AttrName) != nil && skeleton.Val(dwarf.AttrName) == nil {
+		skeleton.Field = append(skeleton.Field, *root.AttrField(dwarf.AttrName))
 	}
 }
 

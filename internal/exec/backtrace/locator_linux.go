@@ -56,10 +56,11 @@ func (l *Locator) LocateSites(file *os.File, filePath string, root *os.File, que
 		contentID = byteOrder.AppendUint64(nil, xxhash.Sum64(mapped.content))
 	}
 	loadModule := sync.OnceValue(func() *module { return newModule(mapped, files.findDebugFile(mapped, filePath), files) })
+	matchedUnits := map[*dwarf.Entry]*unitIndex{}
 	for index, query := range queries {
 		key := [2]string{fmt.Sprintf("%d %x", len(mapped.content), contentID), fmt.Sprintf("%#v", query)}
 		if _, isKnown := l.results[key]; !isKnown {
-			l.results[key] = (&siteSearch{module: loadModule(), query: query, moduleName: path.Base(filePath)}).findSites()
+			l.results[key] = (&siteSearch{module: loadModule(), query: query, moduleName: path.Base(filePath), matchedUnits: matchedUnits}).findSites()
 		}
 		lists[index] = l.results[key]
 	}
@@ -72,6 +73,8 @@ type siteSearch struct {
 	module     *module
 	moduleName string
 	query      SiteQuery
+	// matchedUnits has the units with code from the file of any query so far. The queries of a module share their tables.
+	matchedUnits map[*dwarf.Entry]*unitIndex
 }
 
 func (s *siteSearch) findSites() (list SiteList) {
@@ -177,8 +180,14 @@ func (s *siteSearch) addLines() {
 	info := cmp.Or(s.module.getDebugInfo(), &debugInfo{})
 	bestLine := math.MaxInt
 	for _, compiled := range info.units {
-		unit := newUnitIndex(info, compiled)
+		unit := s.matchedUnits[compiled.entry]
+		if unit == nil {
+			unit = newUnitIndex(info, compiled)
+		}
 		rows := unit.listFileRows(s.query)
+		if len(rows) > 0 {
+			s.matchedUnits[compiled.entry] = unit
+		}
 		for _, row := range slices.CompactFunc(slices.Clone(rows), func(a, b dwarf.LineEntry) bool { return a.File == b.File }) {
 			if name := getSourcePath(unit.entry, row.File); !slices.Contains(s.Files, name) {
 				s.Files = append(s.Files, name)

@@ -2,6 +2,7 @@ package backtrace
 
 import (
 	"bytes"
+	"cmp"
 	"debug/dwarf"
 	"debug/elf"
 	"os"
@@ -53,11 +54,12 @@ func parseFile(content []byte) (*mappedFile, error) {
 
 // readSection returns nil if the section is missing or damaged.
 func (f *mappedFile) readSection(name string) []byte {
-	section := f.Section(name)
+	// With -gz=zlib-gnu, the name of a compressed section begins with .zdebug.
+	section := cmp.Or(f.Section(name), f.Section(".z"+name[1:]))
 	if section == nil || section.Type == elf.SHT_NOBITS {
 		return nil
 	}
-	if section.Flags&elf.SHF_COMPRESSED == 0 && section.Offset+section.Size <= uint64(len(f.content)) {
+	if section.Flags&elf.SHF_COMPRESSED == 0 && section.Name == name && section.Offset+section.Size <= uint64(len(f.content)) {
 		return f.content[section.Offset : section.Offset+section.Size]
 	}
 	content, _ := section.Data()

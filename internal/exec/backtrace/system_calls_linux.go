@@ -14,7 +14,7 @@ import (
 const SystemCallCode = "\x0f\x05"
 
 // addSystemCalls adds each syscall instruction that may make one of the calls of the query.
-// Only call frame information shows where instructions begin, so code without it has no sites.
+// Only call frame information or a symbol shows where instructions begin, so code without both has no sites.
 func (s *siteSearch) addSystemCalls() {
 	for _, segment := range s.module.Progs {
 		if segment.Type != elf.PT_LOAD || segment.Flags&elf.PF_X == 0 {
@@ -27,22 +27,38 @@ func (s *siteSearch) addSystemCalls() {
 				break
 			}
 			offset += uint64(distance) + 1
-			// The C library ends the information of clone directly before its call.
-			function := cmp.Or(s.module.findFrameEntry(segment.Vaddr+offset), s.module.findFrameEntry(segment.Vaddr+offset-2))
-			if function == nil || function.Begin() < segment.Vaddr || function.End() > segment.Vaddr+segment.Filesz {
+			begin, end := s.module.findCodeBounds(segment.Vaddr + offset - 1)
+			if end == 0 || begin < segment.Vaddr || end > segment.Vaddr+segment.Filesz {
 				continue
 			}
-			if offset = function.End() - segment.Vaddr; bytes.HasPrefix(code[offset:], []byte(SystemCallCode)) {
+			if offset = end - segment.Vaddr; bytes.HasPrefix(code[offset:], []byte(SystemCallCode)) {
 				offset += uint64(len(SystemCallCode))
 			}
-			graph := decodeFlowGraph(code[function.Begin()-segment.Vaddr : offset])
+			graph := decodeFlowGraph(code[begin-segment.Vaddr : offset])
 			for index, instruction := range graph {
 				if instruction.operation == x86asm.SYSCALL && graph.mayHoldNumber(s.query.SystemCalls, index, x86asm.RAX, map[[2]int]bool{}) {
-					s.addSite(function.Begin()+uint64(instruction.offset), nil, nil, dwarf.LineEntry{})
+					s.addSite(begin+uint64(instruction.offset), nil, nil, dwarf.LineEntry{})
 				}
 			}
 		}
 	}
+}
+
+// findCodeBounds returns the function with the instruction at address, or zeros. The instruction can
+// also begin at end, because the C library ends the information of clone directly before its call.
+func (m *module) findCodeBounds(address uint64) (begin, end uint64) {
+	if function := cmp.Or(m.findFrameEntry(address), m.findFrameEntry(address-1)); function != nil {
+		begin, end = function.Begin(), function.End()
+	}
+	if end > address {
+		return begin, end
+	}
+	for _, symbol := range m.findNearestFunctions(address) {
+		if address-symbol.Value < symbol.Size {
+			return symbol.Value, symbol.Value + symbol.Size
+		}
+	}
+	return begin, end
 }
 
 // flowGraph has the instructions of one function, in the order of their addresses.

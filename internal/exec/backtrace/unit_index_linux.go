@@ -3,6 +3,7 @@ package backtrace
 import (
 	"cmp"
 	"debug/dwarf"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -194,6 +195,12 @@ func (u *unitIndex) listFunctions(query SiteQuery) (functions []*scope) {
 func (u *unitIndex) listFileRows(query SiteQuery) (rows []dwarf.LineEntry) {
 	if u.lines == nil {
 		return nil
+	}
+	// Only the split unit tells whether the first name is an absolute one that package dwarf has joined to its directory.
+	if directory, _ := u.entry.Val(dwarf.AttrCompDir).(string); len(u.lines.Files()) > 0 && u.lines.Files()[0] != nil {
+		if query.matchesFile(strings.TrimPrefix(u.lines.Files()[0].Name, path.Clean(directory))) {
+			u.getTree()
+		}
 	}
 	files := slices.DeleteFunc(slices.Clone(u.lines.Files()), func(file *dwarf.LineFile) bool { return !query.matchesFile(getSourcePath(u.entry, file)) })
 	if len(files) == 0 {

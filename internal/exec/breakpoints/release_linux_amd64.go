@@ -52,7 +52,7 @@ func (f *Follower) AttachThreads(step *Step) {
 			f.getVersion().reportProblem("cannot list the processes of a command: " + err.Error())
 			return
 		}
-		threads = slices.DeleteFunc(threads, func(thread kernel.ThreadStatus) bool { return thread.State == kernel.StateExited })
+		threads = slices.DeleteFunc(threads, func(thread kernel.ThreadStatus) bool { return thread.State == kernel.StateExited || thread.IsExiting() })
 		isExcluded := findLeakChecks(threads)
 		threads = slices.DeleteFunc(threads, func(thread kernel.ThreadStatus) bool {
 			if isExcluded[thread.PID] {
@@ -144,12 +144,18 @@ func (p *process) readCloneFlags(registers *unix.PtraceRegs) uint64 {
 	return binary.LittleEndian.Uint64(flags[:])
 }
 
-// handleSystemCall releases the process of t if it is about to create an untraced child, such as LeakSanitizer's tracer.
+// handleSystemCall releases the process of t if it is about to create an untraced child, such as LeakSanitizer's tracer,
+// or to forbid the calls of the follower.
 func (f *Follower) handleSystemCall(t *thread) {
 	var registers unix.PtraceRegs
-	if unix.PtraceGetRegs(t.tid, &registers) == nil && t.process.readCloneFlags(&registers)&unix.CLONE_UNTRACED != 0 {
+	switch {
+	case unix.PtraceGetRegs(t.tid, &registers) != nil:
+	case t.process.readCloneFlags(&registers)&unix.CLONE_UNTRACED != 0:
 		t.awaitedPID = t.process.pid
 		f.releaseProcess(t.process)
+	case t.process.hasTraps() && t.process.forbidsTransfers(&registers):
+		f.releaseProcess(t.process)
+		f.getVersion().reportProblem(filteredProcessProblem)
 	}
 }
 

@@ -1,17 +1,22 @@
 package breakpoints_test
 
 import (
+	"os"
+	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/command"
+	"allstop/test/harness"
 )
 
 func TestBreakpointHitsOnceInEachPass(t *testing.T) {
 	t.Parallel()
-	for _, compiler := range []string{"g++ -g", "g++ -g -O2", "g++ -g -O2 " + hardeningFlags, "g++ -g -O2 -fPIC -fno-plt -rdynamic", "clang++ -g", "clang++ -g -O2"} {
+	for _, compiler := range []string{"g++ -g", "g++ -g -O2", "g++ -g -O2 " + hardeningFlags, "g++ -g -O2 -fPIC -fno-plt -rdynamic", "g++ -g -gz=zlib-gnu", "clang++ -g", "clang++ -g -O2"} {
 		t.Run(compiler, func(t *testing.T) {
 			t.Parallel()
 			breakpoints := []*pb.Breakpoint{{Function: "Window::notify"}, {Function: "measure"}, {Function: "scale_tensor"}, findMarker(t, "sites.cc", "resize")}
@@ -37,4 +42,25 @@ func TestStepEntersAMethodThroughItsThunk(t *testing.T) {
 			s.requireStep(stepIn, "measure")
 		})
 	}
+}
+
+func TestAbsolutePathMatchesInASplitUnitOfClang(t *testing.T) {
+	t.Parallel()
+	source, err := filepath.Abs("testdata/sites.cc")
+	require.NoError(t, err)
+	// Clang shortens the name unless the two have no common parent.
+	directory, err := os.MkdirTemp("/dev/shm", "allstop-test-")
+	if err != nil {
+		t.Skip(err)
+	}
+	defer os.RemoveAll(directory)
+	harness.SkipWithoutPrograms(t, "clang++")
+	compiler := exec.Command("clang++", "-gdwarf-5", "-gsplit-dwarf", "-c", source)
+	compiler.Dir = directory
+	require.NoError(t, compiler.Run())
+	breakpoint := findMarker(t, "sites.cc", "call")
+	breakpoint.File = source
+	hits := newFixture(t, command.FreezerSignal).collectHits([]string{compileProgram(t, "clang++ "+directory+"/sites.o")}, breakpoint)[0]
+	require.Len(t, hits, 3)
+	require.Equal(t, source, hits[0].Native.Frames[0].File)
 }

@@ -20,6 +20,7 @@ func TestTrapsLeaveUnusualProgramsUnchanged(t *testing.T) {
 	program := compileProgram(t, "gcc -g -pthread transparency.c")
 	for name, minHitCount := range map[string]int{
 		"move_code": 2, "replace_vdso": 1, "create_untraced_child": 1, "clone_untraced_child": 1, "create_threads": 1, "handle_signals": 4,
+		"filter_calls": 1, "block_without_frames": 2,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -22,7 +22,7 @@ const trapSignalBit uint64 = 1 << (unix.SIGTRAP - 1)
 const hookSignalCall, hookCloneCall, hookInheritingCall = "signal call", "clone call", "inheriting call"
 
 var systemCallsByHook = map[string][]uint64{
-	hookSignalCall:     {unix.SYS_RT_SIGACTION, unix.SYS_RT_SIGPROCMASK, unix.SYS_RT_SIGRETURN},
+	hookSignalCall:     {unix.SYS_RT_SIGACTION, unix.SYS_RT_SIGPROCMASK, unix.SYS_RT_SIGRETURN, unix.SYS_SECCOMP, unix.SYS_PRCTL},
 	hookCloneCall:      {unix.SYS_CLONE, unix.SYS_CLONE3},
 	hookInheritingCall: {unix.SYS_CLONE, unix.SYS_CLONE3, unix.SYS_FORK, unix.SYS_VFORK, unix.SYS_EXECVE, unix.SYS_EXECVEAT},
 }

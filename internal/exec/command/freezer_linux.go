@@ -27,22 +27,29 @@ type freezer interface {
 type cgroupFreezer struct {
 	cgroup      kernel.Cgroup
 	isRequested bool
+	// pollCount is the number of calls of advanceFreeze in this freeze.
+	pollCount int
 }
 
 // advanceFreeze reads cgroup.events instead of waiting for its notification, which the kernel delays by
 // up to 10 ms after the previous one.
-func (f *cgroupFreezer) advanceFreeze(*tracing.Tracer) (bool, []int, error) {
+func (f *cgroupFreezer) advanceFreeze(t *tracing.Tracer) (bool, []int, error) {
 	if !f.isRequested {
 		if err := f.cgroup.WriteFile("cgroup.freeze", "1"); err != nil {
 			return false, nil, err
 		}
-		f.isRequested = true
+		f.isRequested, f.pollCount = true, 0
 	}
 	isFrozen, err := f.readFrozen()
 	if err != nil {
 		return false, nil, err
 	}
 	tids, err := kernel.ReadIntegers(f.cgroup.GetFilePath("cgroup.threads"))
+	if f.pollCount++; err == nil && !isFrozen && f.pollCount > quickPollCount && areStoppedOrExiting(tids) && hasExitingThread(t.SupervisorPID) {
+		// One pass can miss a thread that another has created or woken just before it stopped.
+		laterTIDs, err := kernel.ReadIntegers(f.cgroup.GetFilePath("cgroup.threads"))
+		return err == nil && slices.Equal(tids, laterTIDs) && areStoppedOrExiting(tids), tids, err
+	}
 	// A thread that its tracer has just continued counts as frozen until it is scheduled, and then completes its system call.
 	if err != nil || !isFrozen || slices.ContainsFunc(tids, isRunnable) {
 		return false, tids, err
@@ -54,6 +61,27 @@ func (f *cgroupFreezer) advanceFreeze(*tracing.Tracer) (bool, []int, error) {
 func (f *cgroupFreezer) readFrozen() (bool, error) {
 	events, err := kernel.ReadFile(f.cgroup.GetFilePath("cgroup.events"))
 	return bytes.Contains(events, []byte("frozen 1")) || bytes.Contains(events, []byte("populated 0")), err
+}
+
+// quickPollCount is the number of polls in which most freezes end. They spare the reads of areStoppedOrExiting.
+const quickPollCount = 3
+
+// hasExitingThread reports whether the cgroup has a thread that it never counts as frozen. Some kernels omit that from cgroup.threads.
+func hasExitingThread(supervisorPID int) bool {
+	threads, _ := kernel.ListDescendantThreads(supervisorPID) // The next poll repeats it.
+	return slices.ContainsFunc(threads, func(thread kernel.ThreadStatus) bool { return thread.State != kernel.StateExited && thread.IsExiting() })
+}
+
+// areStoppedOrExiting follows the request to freeze, which has ended each interruptible sleep but that in the freezer.
+func areStoppedOrExiting(tids []int) bool {
+	return !slices.ContainsFunc(tids, func(tid int) bool {
+		thread := kernel.ThreadStatus{PID: tid, TID: tid}
+		if letter, _ := kernel.ReadStateLetter(thread.GetPath()); letter == 'S' || thread.IsExiting() {
+			return false
+		}
+		thread.State, _ = kernel.ReadThreadState(thread.GetPath()) // After an error, the next listing lacks the thread.
+		return thread.MayRun()
+	})
 }
 
 func isRunnable(tid int) bool {
@@ -120,7 +148,7 @@ func (f *signalFreezer) advanceFreeze(t *tracing.Tracer) (bool, []int, error) {
 func (f *signalFreezer) stopThreads(t *tracing.Tracer, threads []kernel.ThreadStatus, earlierResults map[int]bool) (isQuiescent bool, tids []int, err error) {
 	allThreads := threads
 	threads = slices.DeleteFunc(slices.Clone(threads), func(thread kernel.ThreadStatus) bool {
-		return thread.State == kernel.StateStopped || thread.State == kernel.StateExited
+		return thread.State == kernel.StateStopped || thread.State == kernel.StateExited || thread.IsExiting()
 	})
 	var targetTIDs []int
 	for _, thread := range threads {

@@ -61,7 +61,7 @@ func (p *linuxPlatform) captureProcesses(ctx context.Context, c *Command, state 
 		return nil, err
 	}
 	result := &capture{}
-	threads = slices.DeleteFunc(threads, func(thread kernel.ThreadStatus) bool { return thread.State == kernel.StateExited })
+	threads = slices.DeleteFunc(threads, func(thread kernel.ThreadStatus) bool { return thread.State == kernel.StateExited || thread.IsExiting() })
 	if len(threads) > limits.NativeThreadCount {
 		result.notice = fmt.Sprintf("only the first %d of the command's %d threads are shown", limits.NativeThreadCount, len(threads))
 		threads = threads[:limits.NativeThreadCount]

@@ -1,6 +1,8 @@
 // The argument selects a behavior that traps must not change. Each calls visit.
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <pthread.h>
 #include <sched.h>
 #include <signal.h>
@@ -9,6 +11,7 @@
 #include <string.h>
 #include <sys/auxv.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -149,10 +152,37 @@ static int spawn_children(void) {
     }
 }
 
+static int forbid_call(int number) {
+    struct sock_filter filter[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, number, 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+    return prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) || prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, filter});
+}
+
+// Only the second filter ends the breakpoints.
+static int filter_calls(void) {
+    sigset_t all, previous;
+    signal(SIGTRAP, count_signal), sigfillset(&all), sigprocmask(SIG_BLOCK, &all, &previous);
+    if (forbid_call(SYS_reboot) || visit(0) || forbid_call(SYS_rt_sigaction) || visit(0)) return 2;
+    sigprocmask(SIG_SETMASK, &previous, 0), raise(SIGTRAP);
+    return signal_count != 1;
+}
+
+// Like all of musl, this function has no call frame information.
+void block_signals(const sigset_t *set);
+asm(".text; .type block_signals, @function; block_signals: mov %rdi, %rsi; xor %edi, %edi; xor %edx, %edx; mov $8, %r10d; mov $14, %eax; syscall; ret\n"
+    ".size block_signals, . - block_signals");
+
+static int block_without_frames(void) {
+    sigset_t all;
+    visit(0), sigfillset(&all), block_signals(&all), visit(0);
+    return !is_trap_blocked();
+}
+
 int main(int count, char **arguments) {
 #define RUN(name) \
     if (!strcmp(arguments[1], #name)) return name();
     RUN(move_code) RUN(replace_vdso) RUN(create_untraced_child) RUN(clone_untraced_child) RUN(handle_traps) RUN(create_threads) RUN(handle_signals) RUN(idle_in_threads)
-    RUN(spawn_children)
+    RUN(spawn_children) RUN(filter_calls) RUN(block_without_frames)
     return visit(0);
 }

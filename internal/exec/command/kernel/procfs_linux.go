@@ -38,6 +38,20 @@ func (t ThreadStatus) MayRun() bool {
 	return t.State == StateRunning || t.State == StateUninterruptible
 }
 
+// IsExiting reports whether the kernel has begun to end the thread, which then runs no user code and takes no signal.
+// Freeing its memory can take seconds.
+func (t ThreadStatus) IsExiting() bool {
+	// The flags follow the name, the state and five ids.
+	const flagsIndex, exitingFlag = 6, 4      // PF_EXITING
+	stat, _ := ReadFile(t.GetPath() + "stat") // The thread may have gone.
+	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
+	if len(fields) <= flagsIndex {
+		return false
+	}
+	flags, _ := strconv.ParseUint(fields[flagsIndex], 10, 64)
+	return flags&exitingFlag != 0
+}
+
 // GetPath returns the thread's /proc directory, with a final slash.
 func (t ThreadStatus) GetPath() string {
 	return fmt.Sprintf("/proc/%d/task/%d/", t.PID, t.TID)

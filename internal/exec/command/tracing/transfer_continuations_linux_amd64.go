@@ -70,8 +70,9 @@ func (*transferContinuations) mayBeShort(tid int) bool {
 	if transferRegisters(unix.PTRACE_GETREGS, tid, &registers) {
 		return planContinuation(tid, &registers).state != transferEnded
 	}
-	directory := kernel.ThreadStatus{PID: tid, TID: tid}.GetPath()
-	if state, err := kernel.ReadThreadState(directory); err != nil || state == kernel.StateExited {
+	thread := kernel.ThreadStatus{PID: tid, TID: tid}
+	directory := thread.GetPath()
+	if _, err := kernel.ReadStateLetter(directory); err != nil || thread.IsExiting() {
 		return false
 	}
 	// The file has no result. It reads "running", or is unreadable, if the call is not known.
