@@ -56,7 +56,10 @@ func (t *threadRun) performCall(request *pb.Request) (*pb.Outcome, error) {
 	if shard.NeedsSite(request) {
 		call.Site = t.interpreter.HashCallSite()
 	}
-	match, err := t.matcher.MatchCall(shard.Call{Request: request, Site: call.Site, WaitSet: t.waitSet})
+	if call.Operation == pb.Operation_OPERATION_PRINT {
+		call.TextHash = shard.HashLine(t.interpreter.HashCallExpression(), request.GetPrint())
+	}
+	match, err := t.matcher.MatchCall(shard.Call{Request: request, Site: call.Site, TextHash: call.TextHash, WaitSet: t.waitSet})
 	if err != nil {
 		return nil, t.checkStoreError(err)
 	}
@@ -179,7 +182,6 @@ func (t *threadRun) printLine(request *pb.Request, call *pb.CallRecord, match sh
 		return err
 	}
 	call.Line = &pb.LogLine{Node: t.build.node.record.Peer.Name, ClockNs: t.build.clock.ReadNs(), Text: request.GetPrint(), Attachment: request.Attachment}
-	call.TextHash = shard.HashLine(call.Line.Text)
 	if size := t.image.LogSize + uint64(shard.GetLineSize(call.Line)); size > limits.ThreadLogSize && match.Verdict == shard.Fresh {
 		return fmt.Errorf("the thread's log would have %d bytes; the limit is %d", size, limits.ThreadLogSize)
 	}

@@ -66,7 +66,7 @@ func (t *thread) recordWarning(request *pb.CommandRequest, result *pb.CommandRes
 	if !request.ReportsStderr || !hasSucceeded || len(bytes.TrimSpace(result.GetStderr())) == 0 {
 		return 0
 	}
-	hash := shard.HashWarning(result.Stderr)
+	hash := shard.HashLine(t.interpreter.HashCallExpression(), result.Stderr)
 	if !shard.IsLineRepeated(t.image, site, hash) {
 		t.recordDiagnostic(pb.SpanKind_SPAN_KIND_WARNING, string(result.Stderr))
 	}

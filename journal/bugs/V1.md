@@ -16,8 +16,8 @@ Ids: V1. Tier 1. Status: fixed
 
 The generated frames found one more: an empty answer of a client to a query for files made the relay spin. A moved thread without its info is ignored.
 
-Panics are not contained, since the state after one is unknown. The generated input covers the frames of nodes and client agents to a coordinator, the requests of debuggers, queries and envelope batches. It does not cover the other services of a controller, such as submission and artifacts.
+Panics are not contained, since the state after one is unknown. The generated input covers the frames of nodes and client agents to a coordinator, the requests of debuggers, queries and envelope batches. It also covers every method that a controller offers to users, and the frames of event logs. It does not cover the methods for administrators, those between nodes, or heartbeats.
 
-**Test.** `TestGeneratedFramesNeitherCrashNorHangTheCoordinator`, `TestHugePassCountsTakeConstantTime`, `TestRelayReturnsAnEmptyAnswerOfTheClient`, `TestGeneratedQueriesAndBreakpointsGetBoundedAnswers`.
+**Test.** `TestGeneratedFramesNeitherCrashNorHangTheCoordinator`, `TestHugePassCountsTakeConstantTime`, `TestRelayReturnsAnEmptyAnswerOfTheClient`, `TestGeneratedQueriesAndBreakpointsGetBoundedAnswers`, `TestGeneratedRequestsOfAUserLeaveThePoolRunning`, `TestGeneratedFramesNeitherCrashANodeNorHarmAnotherLog`. The last three found nothing.
 
 **Cost.** Slots beyond 4,096 do not raise the share of a node.

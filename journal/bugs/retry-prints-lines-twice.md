@@ -8,7 +8,7 @@ Ids: retry-prints-lines-twice. Tier 3. Status: fixed
 
 **Cause.** Lines matched only by call stack and checkpoint.
 
-**Fix.** While an attempt has printed nothing new, a line also matches the next earlier line with its text, from any call stack and across checkpoints. The log then has all lines of the attempt in their order. [Call matching](../call-matching.md#lines) has the rule.
+**Fix.** While an attempt has printed nothing new, a line also matches the next earlier line with its text from the same `print`, whatever its callers and checkpoints are. The log then has all lines of the attempt in their order. [Call matching](../call-matching.md#lines) has the rule.
 
 **Test.** The restored `TestRetryPrintsNoLineAgainFromAnotherCaller` and `TestRetryWithAnEarlierContinueAsPrintsEachLineOnce`.
 

@@ -166,3 +166,15 @@ def compile():
     print("line_received")
 `))
 }
+
+func TestRetryPrintsAnEqualFirstLineOfAnotherPrint(t *testing.T) {
+	require.Equal(t, []string{"line_unsigned", "line_unsigned"}, listLinesAfterRetry(t, `
+def fetch_library():
+    print("line_unsigned")
+def compile():
+    if count_attempts() == 1:
+        print("line_unsigned")
+        fail("transient failure")
+    continue_as(fetch_library)
+`))
+}

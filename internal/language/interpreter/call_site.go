@@ -3,11 +3,17 @@ package interpreter
 import (
 	"encoding/binary"
 	"hash/fnv"
+	"math"
 )
 
 // HashCallSite identifies the present call of a builtin by the function, line and column of every frame.
 // The result is the same on every node. It is valid during Host.CallBuiltin.
-func (t *Thread) HashCallSite() uint64 {
+func (t *Thread) HashCallSite() uint64 { return t.hashFrames(math.MaxInt) }
+
+// HashCallExpression is HashCallSite for the innermost frame alone.
+func (t *Thread) HashCallExpression() uint64 { return t.hashFrames(1) }
+
+func (t *Thread) hashFrames(frameCount int) uint64 {
 	hasher := fnv.New64a()
 	var encoded [12]byte
 	for frame := range t.listFrames() {
@@ -16,6 +22,9 @@ func (t *Thread) HashCallSite() uint64 {
 		binary.LittleEndian.PutUint32(encoded[4:], uint32(frame.Position.Line))
 		binary.LittleEndian.PutUint32(encoded[8:], uint32(frame.Position.Col))
 		hasher.Write(encoded[:])
+		if frameCount--; frameCount == 0 {
+			break
+		}
 	}
 	return hasher.Sum64()
 }

@@ -37,6 +37,8 @@ type Call struct {
 	Request *pb.Request
 	// Site is a hash of the call stack, if NeedsSite is true for Request.
 	Site uint64
+	// TextHash is HashLine for a print.
+	TextHash uint64
 	// WaitSet has the arguments of a wait_any_thread.
 	WaitSet *WaitSet
 }
@@ -125,7 +127,7 @@ func (m *Matcher) MatchCall(call Call) (Match, error) {
 	request := call.Request
 	switch operation := GetOperation(request); {
 	case operation == pb.Operation_OPERATION_PRINT:
-		if m.thread.Attempt > 1 && IsLineRepeated(m.thread, call.Site, HashLine(request.GetPrint())) {
+		if IsLineRepeated(m.thread, call.Site, call.TextHash) {
 			return Match{Verdict: Repeat}, nil
 		}
 		return Match{}, nil

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"encoding/binary"
 	"hash/fnv"
 	"slices"
 
@@ -11,18 +12,16 @@ import (
 //
 //   - It has the same checkpoint, site and text, and the same occurrence among those. ThreadImage.printed is the
 //     multiset of those that the present attempt has not repeated.
-//   - The attempt has printed nothing new so far, and the text follows in the earlier lines, which ThreadImage.printed_sequence has.
-//     The log then has all lines of the attempt in their order, whatever its call stacks and checkpoints are.
+//   - The attempt has printed nothing new so far, and the same text from the same expression follows in the earlier lines, which
+//     ThreadImage.printed_sequence has. The log then has all lines of the attempt in their order, whatever its callers and checkpoints are.
 
-// HashLine returns the HistoryStep.text_hash of a line.
-func HashLine(text []byte) uint64 {
+// HashLine returns the HistoryStep.text_hash of a line or warning. expression identifies the call of print or run_command in its function.
+func HashLine(expression uint64, text []byte) uint64 {
 	hasher := fnv.New64a()
+	hasher.Write(binary.LittleEndian.AppendUint64(nil, expression))
 	hasher.Write(text)
 	return hasher.Sum64()
 }
-
-// HashWarning is HashLine for a warning, which no line repeats.
-func HashWarning(text []byte) uint64 { return ^HashLine(text) }
 
 // IsLineRepeated reports whether an earlier attempt of thread has emitted the line or warning with hash at site.
 func IsLineRepeated(thread *pb.ThreadImage, site, hash uint64) bool {

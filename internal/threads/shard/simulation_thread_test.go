@@ -87,7 +87,7 @@ func getSite(request *pb.Request) uint64 {
 
 func (w *simulation) matchCall(thread *pb.ThreadImage, request *pb.Request) Match {
 	matcher := NewMatcher(thread, w)
-	match, err := matcher.MatchCall(Call{Request: request, Site: getSite(request)})
+	match, err := matcher.MatchCall(Call{Request: request, Site: getSite(request), TextHash: HashLine(0, request.GetPrint())})
 	assertf(err == nil, "read the redo steps of thread %d: %v", thread.Info.Id, err)
 	return match
 }
@@ -188,7 +188,7 @@ func (i *instance) runThread(thread *pb.ThreadImage) {
 	case *pb.Request_Print:
 		// ClockNs carries the line's offset in its thread's log, by which the checks find gaps and reordering.
 		call.Line = &pb.LogLine{Text: kind.Print, ClockNs: int64(thread.LogSize)}
-		call.TextHash = HashLine(kind.Print)
+		call.TextHash = HashLine(0, kind.Print)
 	}
 	i.applyEffects(i.shard.RecordCall(ids.Thread(id), call))
 }
