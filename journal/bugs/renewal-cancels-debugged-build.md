@@ -8,6 +8,6 @@ Ids: renewal-cancels-debugged-build. Tier 2. Status: fixed
 
 **Cause.** A session keeps the serial number of its last attach, and the coordinator ended it within 250 ms of the revocation. That raced with the client's reconnection.
 
-**Fix.** If the user still has access, the revocation closes only the stream. The session ends unless its client attaches with another certificate within 30 s. **Cost:** the breakpoints of a stolen certificate stay for that long, and a client that sleeps through those 30 s still loses its session.
+**Fix.** If the user still has access, the revocation closes only the stream. The session ends unless its client attaches with another certificate within 10 s. **Cost:** the breakpoints of a stolen certificate stay for that long, and a client that sleeps through those 10 s still loses its session.
 
 **Test.** `TestSessionOutlivesItsCertificateOnlyIfItIsRenewed` in internal/control/debugserver.

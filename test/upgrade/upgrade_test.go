@@ -18,7 +18,7 @@ import (
 )
 
 func TestReleasedPoolOpensWhole(t *testing.T) {
-	for _, release := range []string{"575ed13", "0962a31", "d0559017", "814fc310"} {
+	for _, release := range []string{"575ed13", "0962a31", "d0559017", "814fc310", "e8326789"} {
 		t.Run(release, func(t *testing.T) { checkReleasedPool(t, release) })
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // renewalTimeout is the time in which the client of a session whose certificate was revoked must attach with another.
-const renewalTimeout = 30 * time.Second
+const renewalTimeout = 10 * time.Second
 
 // RemoveUnauthorizedSessions ends the sessions for which isAuthorized is false. Their breakpoints go with them,
 // and a build that was stopped only for them resumes. If only its certificate is revoked, a session loses its stream at once, and

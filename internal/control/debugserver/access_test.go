@@ -35,6 +35,6 @@ func TestSessionOutlivesItsCertificateOnlyIfItIsRenewed(t *testing.T) {
 		requireCode(t, codes.Unavailable, <-stale)
 		requireCode(t, codes.PermissionDenied, <-revoked)
 		attach("ada", "new")
-		require.Equal(t, []string{"ada"}, checkAccessAfter(30*time.Second))
+		require.Equal(t, []string{"ada"}, checkAccessAfter(10*time.Second))
 	})
 }
