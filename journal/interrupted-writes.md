@@ -29,7 +29,7 @@ The tracer took that for a count, and jumped two more bytes back. It now recogni
 
 ## Every call with a partial count
 
-A tester showed that a pause shortens `dd if=/dev/zero`. The list below comes from the places where the kernel returns a count after `signal_pending`, as a model recalls them; the test confirms each continued row except `getdents` and `pwrite`, which share code with others.
+A tester showed that a pause shortens `dd if=/dev/zero`. The list below comes from the places where the kernel returns a count after `signal_pending`, as a model recalls them; the test makes the calls of each continued row, except `pwrite`.
 
 | Call | Where it is cut | Continuation |
 |---|---|---|
@@ -38,7 +38,7 @@ A tester showed that a pause shortens `dd if=/dev/zero`. The list below comes fr
 | `recv*` with `MSG_WAITALL` | Streams | `recvfrom`; with `MSG_PEEK` the whole call again. `pidfd_getfd` gives the socket's type. |
 | `sendmmsg`, `recvmmsg` | Between messages, and within the last sent one | The rest of that message, and then the same call |
 | `sendfile`, `copy_file_range`, `splice` | Between pipe buffers, also from file to file | The same call with a smaller size |
-| `getrandom`, `getdents*` | Between pages or entries | The same call for the rest of the buffer |
+| `getrandom`, `getdents*` | Between pages or entries | The same call for the rest of the buffer. Not for [a listing that the agent answers](bugs/listing-hangs-test-on-node.md). |
 | The forms that `docs/commands.md` lists; a socket error that a continuation has consumed | | None. The run is not cached. |
 | `io_getevents`, `io_uring_enter` | In their waits | None. A node refuses both, and no run on the client is cached. |
 

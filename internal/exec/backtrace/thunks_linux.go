@@ -74,7 +74,13 @@ func (s *siteSearch) addThunks(identifier []byte) {
 				indirect = slices.DeleteFunc(indirect, func(target uint64) bool { return slices.Contains(own, target) })
 			}
 		}
-		reachesSite := slices.ContainsFunc(direct, func(target uint64) bool { return slices.ContainsFunc(s.module.findNearestFunctions(target), hasSite) })
+		// With a covariant result, one thunk jumps to another, which calls the method or gets a site itself.
+		leadsToSite := func(function elf.Sym64) bool {
+			return hasSite(function) || function.Value != thunk.Value && bytes.Equal(thunkPattern.ReplaceAll(table.getName(function), []byte("_Z")), methodName)
+		}
+		reachesSite := slices.ContainsFunc(direct, func(target uint64) bool {
+			return slices.ContainsFunc(s.module.findNearestFunctions(target), leadsToSite)
+		})
 		if !reachesSite && len(indirect) == 0 {
 			s.addSite(thunk.Value, nil, nil, dwarf.LineEntry{})
 		}

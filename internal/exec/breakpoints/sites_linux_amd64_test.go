@@ -19,7 +19,7 @@ func TestBreakpointHitsOnceInEachPass(t *testing.T) {
 	for _, compiler := range []string{"g++ -g", "g++ -g -O2", "g++ -g -O2 " + hardeningFlags, "g++ -g -O2 -fPIC -fno-plt -rdynamic", "g++ -g -gz=zlib-gnu", "clang++ -g", "clang++ -g -O2"} {
 		t.Run(compiler, func(t *testing.T) {
 			t.Parallel()
-			breakpoints := []*pb.Breakpoint{{Function: "Window::notify"}, {Function: "measure"}, {Function: "scale_tensor"}, findMarker(t, "sites.cc", "resize")}
+			breakpoints := []*pb.Breakpoint{{Function: "Window::notify"}, {Function: "measure"}, {Function: "find_copy"}, {Function: "scale_tensor"}, findMarker(t, "sites.cc", "resize")}
 			if compiler == "g++ -g" {
 				breakpoints = append(breakpoints, findMarker(t, "sites.cc", "catch"))
 			}

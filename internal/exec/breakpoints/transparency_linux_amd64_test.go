@@ -107,3 +107,11 @@ func TestBreakpointThatIsSetDuringVforkHitsInTheParent(t *testing.T) {
 		require.LessOrEqual(t, started.GetExit().Code, 0)
 	}
 }
+
+func TestChildInheritsAnIgnoredSIGTRAP(t *testing.T) {
+	t.Parallel()
+	for _, flags := range []string{"", "-static"} {
+		program := compileProgram(t, "gcc -g -pthread transparency.c "+flags)
+		newFixture(t, command.FreezerSignal).collectHits([]string{program, "inherit_ignored_trap"}, &pb.Breakpoint{Function: "visit"})
+	}
+}

@@ -60,11 +60,12 @@ type processSignalState struct {
 
 // actionTransfer is a call of rt_sigaction that a thread makes for the follower. At each stop, the thread has its own context again.
 type actionTransfer struct {
-	// These are the context that the thread does not have at present. action is exchanged with the memory at the stack pointer.
-	registers unix.PtraceRegs
-	mask      uint64
-	action    signalAction
-	isRunning bool
+	// These are the context that the thread does not have at present. action is exchanged with the memory at actionAddress.
+	registers     unix.PtraceRegs
+	mask          uint64
+	action        signalAction
+	actionAddress uint64
+	isRunning     bool
 }
 
 // exchangeContext fails only if t has been killed.
@@ -75,8 +76,8 @@ func (x *actionTransfer) exchangeContext(t *thread) {
 	}
 	viewBytes := func(action *signalAction) []byte { return (*[unsafe.Sizeof(*action)]byte)(unsafe.Pointer(action))[:] }
 	transferValue(unix.PTRACE_GETSIGMASK, t.tid, &x.mask)
-	_, _ = t.process.memory.ReadAt(viewBytes(&x.action), int64(x.registers.Rsp))
-	checkWrite(t.process.version, t.process.writeMemory(x.registers.Rsp, viewBytes(&next.action)))
+	_, _ = t.process.memory.ReadAt(viewBytes(&x.action), int64(x.actionAddress))
+	checkWrite(t.process.version, t.process.writeMemory(x.actionAddress, viewBytes(&next.action)))
 	transferValue(unix.PTRACE_SETSIGMASK, t.tid, &next.mask)
 	_ = unix.PtraceSetRegs(t.tid, &next.registers)
 	x.isRunning = !x.isRunning
@@ -121,7 +122,12 @@ func (f *Follower) beginTransfer(t *thread) tracing.Resumption {
 		f.releaseProcess(p)
 		return tracing.ResumeTraced
 	}
-	r.Orig_rax, r.Rax, r.Rdi, r.Rsi, r.Rdx, r.R10 = ^uint64(0), unix.SYS_RT_SIGACTION, uint64(unix.SIGTRAP), 0, r.Rsp, kernel.SignalCount/8
+	// A new thread has no stack above its stack pointer, and the stack of an old one may not have grown below it yet.
+	x.actionAddress = r.Rsp - uint64(unsafe.Sizeof(x.action))
+	if _, err := p.memory.ReadAt(make([]byte, 1), int64(x.actionAddress)); err != nil {
+		x.actionAddress = r.Rsp
+	}
+	r.Orig_rax, r.Rax, r.Rdi, r.Rsi, r.Rdx, r.R10 = ^uint64(0), unix.SYS_RT_SIGACTION, uint64(unix.SIGTRAP), 0, x.actionAddress, kernel.SignalCount/8
 	if t.trapSignal.hasResetAction {
 		r.Rsi, r.Rdx = r.Rdx, r.Rsi
 	}

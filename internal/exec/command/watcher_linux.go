@@ -47,6 +47,7 @@ func (t *supervisedTree) startWatcher(reply supervisor.Reply, workPath string, o
 		config.InterruptThread = w.interruptThread
 	}
 	watch := &tracing.Watch{LauncherTID: w.launcherTID, KeepsStoppedProcesses: w.isObserved, Options: w.getOptions(), HandleEvent: w.handleEvent, HandleStop: w.handleStop}
+	watch.AnswersListings = config.Statuses != nil
 	if w.shortages = t.shortages; w.shortages != nil {
 		w.shortages.extendWatch(watch, &config, w.hasListener)
 	}

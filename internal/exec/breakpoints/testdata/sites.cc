@@ -6,6 +6,7 @@ struct Named { virtual ~Named() {} long id = 0; };
 struct Listener {
   virtual void notify(int event) = 0;
   virtual int measure(int event) = 0;
+  virtual Listener *find_copy(int event) = 0;
 };
 namespace operators {
 struct Window : Named, Listener {
@@ -13,6 +14,10 @@ struct Window : Named, Listener {
   __attribute__((noinline)) int measure(int event) override {
     for (int index = 0; index < event; index++) record_event(index * id), record_event(last_event / 3); // measure
     return last_event;
+  }
+  __attribute__((noinline)) Window *find_copy(int event) override {
+    id += event; // copy
+    return this;
   }
   template <int size> __attribute__((noinline)) void resize() {
     record_event(size); // resize
@@ -28,6 +33,7 @@ int main() {
   for (int event = 0; event < 3; event++) {
     listener->notify(event);
     listener->measure(event); // call
+    listener->find_copy(event); // covariant
     window.resize<3>(), operators::scale_tensor(event);
     try {
       throw std::runtime_error("invalid");

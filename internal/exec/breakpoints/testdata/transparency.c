@@ -179,10 +179,15 @@ static int block_without_frames(void) {
     return !is_trap_blocked();
 }
 
+static int inherit_ignored_trap(void) {
+    signal(SIGTRAP, SIG_IGN);
+    return visit(system("kill -TRAP $$") != 0);
+}
+
 int main(int count, char **arguments) {
 #define RUN(name) \
     if (!strcmp(arguments[1], #name)) return name();
     RUN(move_code) RUN(replace_vdso) RUN(create_untraced_child) RUN(clone_untraced_child) RUN(handle_traps) RUN(create_threads) RUN(handle_signals) RUN(idle_in_threads)
-    RUN(spawn_children) RUN(filter_calls) RUN(block_without_frames)
+    RUN(spawn_children) RUN(inherit_ignored_trap) RUN(filter_calls) RUN(block_without_frames)
     return visit(0);
 }

@@ -66,6 +66,8 @@ type Watch struct {
 	KeepsStoppedProcesses bool
 	// StopsAtSystemCalls stops each thread at the entry and the exit of each system call. It needs PTRACE_O_TRACESYSGOOD.
 	StopsAtSystemCalls bool
+	// AnswersListings is set if the agent performs getdents for the command. The answer to a continuation could be lost, so there is none.
+	AnswersListings bool
 	// FollowsSystemCalls, unless nil, selects further threads that stop there. It runs on the tracer's thread.
 	FollowsSystemCalls func(tid int) bool
 	// Options are the ptrace options of the command's threads.
@@ -387,7 +389,7 @@ func (t *Tracer) GetInterruptResults() map[int]bool {
 func (t *Tracer) SetWatch(w *Watch) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.watch = w
+	t.watch, t.transfers.skipsListings = w, w != nil && w.AnswersListings
 }
 
 // DetachStoppedThreads detaches tids even while the stops are held. They must

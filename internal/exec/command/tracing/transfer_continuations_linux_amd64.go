@@ -24,6 +24,8 @@ type transferContinuations struct {
 	// isUnfinished has the threads whose next result can be short although no stop for a signal or an interruption follows it:
 	// the stop at the exit of a call replaces that of PTRACE_INTERRUPT, and a continuation transfers one buffer of a vector.
 	isUnfinished map[int]bool
+	// skipsListings is Watch.AnswersListings.
+	skipsListings bool
 	// isUncertain is set once any transfer may have kept a short count.
 	isUncertain atomic.Bool
 }
@@ -113,6 +115,9 @@ func (w *transferContinuations) beginContinuation(stop Stop, follower Follower, 
 		delete(w.isUnfinished, tid)
 	}
 	plan := planContinuation(tid, &own)
+	if number := plan.call.getNativeNumber(); w.skipsListings && (number == unix.SYS_GETDENTS || number == unix.SYS_GETDENTS64) {
+		return false
+	}
 	// A write to a pipe raises SIGPIPE itself, and would do so again.
 	if plan.state == transferEnded || signal == unix.SIGPIPE || signal != 0 && kernel.HasSignal(kernel.ReadThreadStatus(tid), "SigCgt:", signal) {
 		return false

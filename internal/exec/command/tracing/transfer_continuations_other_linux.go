@@ -5,7 +5,10 @@ package tracing
 import "sync/atomic"
 
 // transferContinuations completes calls only on x86-64. Elsewhere, any freeze can have shortened a transfer.
-type transferContinuations struct{ isUncertain atomic.Bool }
+type transferContinuations struct {
+	isUncertain   atomic.Bool
+	skipsListings bool
+}
 
 func newTransferContinuations() *transferContinuations                     { return &transferContinuations{} }
 func (*transferContinuations) mayBeShort(int) bool                         { return false }
