@@ -20,6 +20,7 @@ import (
 	"allstop/internal/build/reapi/reapitest"
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
+	"allstop/test/harness/knownbug"
 )
 
 var linuxPlatform = &repb.Platform{Properties: []*repb.Platform_Property{{Name: "os", Value: "linux"}}}
@@ -167,4 +168,12 @@ func TestEndpointOutlivesTheRemovalOfItsDirectory(t *testing.T) {
 		requireNodeRun(t, response)
 		require.Equal(t, "text\n", c.ReadContent(response.Result.OutputFiles[0].Digest))
 	}
+}
+
+func TestActionWithAPropertyRenamesAnInputDirectory(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "perl")
+	c, _ := startEndpoint(t, harness.BorrowCluster(t))
+	result := c.RequireResult(c.UploadAction(&repb.Action{Platform: linuxPlatform}, reapitest.NewScript("perl -e 'rename q(data), q(moved) or print $!'"), uploadInputs(c))).Result
+	knownbug.ExpectFailure(t, "action-renames-input-directory", "", c.ReadContent(result.StdoutDigest))
 }

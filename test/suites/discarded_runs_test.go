@@ -27,7 +27,7 @@ func TestRepetitionCountsNoPassBesideARefusedRun(t *testing.T) {
 
 func TestRefusedConfirmationRefutesNoFailure(t *testing.T) {
 	c := newComparison(t)
-	directory := c.createCMakeProject("", "", scriptTest{name: "unit", script: "if " + isOnNode + "; then test -e marker && ls /proc; else touch marker; fi"})
+	directory := c.createCMakeProject("", ": >state", scriptTest{name: "unit", script: "if " + isOnNode + "; then test -s state && ls /proc; else echo 1 >state; fi"})
 	statuses, log := c.runOnPool(directory)
 	require.Equal(t, map[string]string{"unit": "failed"}, statuses, log)
 	require.Contains(t, log, "a second run on a node gave no result: it lists the processes")
@@ -67,4 +67,29 @@ func TestConfirmationDoesNotSeeWhatTheLocalRunHasLeftInTheTemporaryDirectory(t *
 		scriptTest{name: "flaky", script: "name=flaky; " + leaveFiles + "if " + isOnNode + "; then test -e marker; else touch marker; fi"}))
 	require.Equal(t, map[string]string{"local": "passed", "flaky": "failed"}, statuses, log)
 	require.Contains(t, log, "it then passed on this machine and on a node")
+}
+
+func TestLeftoversOfTheLocalRunFailNoTestThatAlwaysFailsOnNodes(t *testing.T) {
+	const check = "! " + isOnNode + " || exit 1; "
+	c := newComparison(t)
+	statuses, log := c.runOnPool(c.createCMakeProject("", "mkdir kept",
+		scriptTest{name: "rotate", script: "if test -d rotate; then mv rotate rotate.old; fi; mkdir rotate; " + check},
+		scriptTest{name: "fifo", script: "rm -rf fifo; mkdir fifo; " + check + "mkfifo fifo/pipe"},
+		scriptTest{name: "link", script: "cat kept/*; " + check + "echo 1 >kept/a; ln kept/a kept/b"}))
+	require.Equal(t, map[string]string{"rotate": "passed", "fifo": "passed", "link": "passed"}, statuses, log)
+}
+
+func TestRunAfterATimeoutOnANodeHasNoTracer(t *testing.T) {
+	c := newComparison(t)
+	// A program that mentions the name of the field is released from the tracer.
+	script := "! " + isOnNode + ` || exec sleep 100000; while read name value; do case $name in Tra*:) test $value = 0; exit; esac; done </proc/$$/status`
+	statuses, log := c.runOnPool(c.createCMakeProject("", "", scriptTest{name: "unit", script: script, properties: "TIMEOUT 8"}))
+	require.Equal(t, map[string]string{"unit": "passed"}, statuses, log)
+}
+
+func TestLabelledTestWritesNoBytecode(t *testing.T) {
+	c := newComparison(t)
+	c.wrapper = append(c.wrapper, "env", "-u", "PYTHONDONTWRITEBYTECODE")
+	statuses, log := c.runOnPool(c.createCMakeProject("", "", scriptTest{name: "unit", script: `test "$PYTHONDONTWRITEBYTECODE" = 1`}), "--label", "os=linux")
+	require.Equal(t, map[string]string{"unit": "passed"}, statuses, log)
 }

@@ -30,6 +30,9 @@ import (
 // testListName is the file that debuggers show for the tests whose definition is unknown.
 const testListName = "tests"
 
+// bytecodeVariable keeps Python from writing __pycache__.
+const bytecodeVariable = "PYTHONDONTWRITEBYTECODE"
+
 // Executor implements testsuite.Executor for one suite.
 type Executor struct {
 	config poolsession.Config
@@ -55,7 +58,9 @@ type Executor struct {
 	lastProcessIDSeed atomic.Uint32
 	// leavesProcess is indexed by Test.Index. It is set for a test that has left a process on the client, and for its successors.
 	leavesProcess []atomic.Bool
-	startTime     time.Time
+	// hasTimedOutOnNode is indexed likewise, and includes discarded runs.
+	hasTimedOutOnNode []atomic.Bool
+	startTime         time.Time
 }
 
 // NewExecutor returns an executor that has not connected to anything.
@@ -75,6 +80,7 @@ func (e *Executor) BeginSuite(ctx context.Context, suite *testsuite.Suite) error
 	}
 	e.readMachineSettings(ctx, suite.Directory)
 	e.roots, e.leavesProcess, e.startTime = roots, make([]atomic.Bool, len(suite.Tests)), time.Now()
+	e.hasTimedOutOnNode = make([]atomic.Bool, len(suite.Tests))
 	e.lastProcessIDSeed.Store(1 + rand.Uint32N(1<<31))
 	s := poolsession.New(e.config, suite.Directory)
 	if err := s.StartBuild(ctx, poolsession.BuildDescription{
@@ -100,6 +106,10 @@ func isUserDirectoryVariable(entry string) bool {
 
 func (e *Executor) readEnvironment() {
 	e.environment = newNodeEnvironment(os.Environ(), e.config.Variables)
+	// A test that has used the network of its labelled node fails if a concurrent one adds __pycache__ to a directory that it has listed.
+	if len(e.config.Labels) > 0 && !keyvalue.HasKey(os.Environ(), bytecodeVariable) {
+		e.environment.tools = append(e.environment.tools, bytecodeVariable+"=1")
+	}
 	e.maskedNames.names = e.environment.maskedNames
 	e.revealingEnvironment = keyvalue.SetEntries(slices.DeleteFunc(slices.Clone(e.environment.tools), isUserDirectoryVariable), keyvalue.FormatEntries(e.config.Variables)...)
 }

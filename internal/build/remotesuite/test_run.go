@@ -40,8 +40,9 @@ type testRun struct {
 	localReason string
 	// nodeFailure is the failed run on a node that has sent the test to the client, or nil. The node keeps its command for debuggers.
 	nodeFailure *testsuite.Run
-	// absentPaths are the paths outside the project that the last run on a node has found absent. hiddenPaths is as in userfiles.JobConfig.
-	absentPaths, hiddenPaths []string
+	// absences are those of the last run that has failed on a node. hiddenPaths is as in userfiles.JobConfig.
+	absences    absences
+	hiddenPaths []string
 }
 
 func (e *Executor) newTestRun(test *testsuite.Test, threadName string) *testRun {
@@ -174,11 +175,22 @@ func (r *testRun) runOnce(ctx context.Context) (run *testsuite.Run, err error) {
 	return r.runLocally(ctx)
 }
 
-// runConfirmation uses a second thread, so that the first keeps its failed command.
+// runConfirmation hides what the run on the client has left outside the project, which no node may read. If the node
+// still refuses, it also hides the leftovers in the project.
 func (r *testRun) runConfirmation(ctx context.Context) (*testsuite.Run, error) {
+	leftovers := r.absences.listLeftovers()
+	externalLeftovers := slices.DeleteFunc(slices.Clone(leftovers), r.executor.isProjectPath)
+	run, err := r.runSecondThread(ctx, externalLeftovers)
+	if err == nil && run.RejectionReason != "" && !run.IsConclusive && len(externalLeftovers) < len(leftovers) {
+		return r.runSecondThread(ctx, leftovers)
+	}
+	return run, err
+}
+
+// runSecondThread runs a confirmation, while the first thread keeps its failed command.
+func (r *testRun) runSecondThread(ctx context.Context, hiddenPaths []string) (*testsuite.Run, error) {
 	second := r.executor.newTestRun(r.test, r.test.Name+" (confirmation)")
-	// A node may not read what the run on the client has left there.
-	second.IsRepetition, second.hiddenPaths = true, slices.DeleteFunc(r.absentPaths, func(name string) bool { return !filestamp.ReadStamp(name).Exists() })
+	second.IsRepetition, second.hiddenPaths = true, hiddenPaths
 	defer second.CloseTask(ctx)
 	run, localReason, err := second.runOnNode(ctx, true)
 	if err != nil {
@@ -257,6 +269,9 @@ func (r *testRun) voidPasses() {
 func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeRun, isConfirmation bool) (*testsuite.Run, error) {
 	proceed := func(context.Context) error { return nil }
 	call, verification, err := attempts.RunAndVerify(ctx, proceed)
+	if attempts.LastCall != nil && attempts.LastCall.GetField("timed_out") == starlark.True {
+		r.executor.hasTimedOutOnNode[r.test.Index].Store(true)
+	}
 	if err != nil {
 		if call = attempts.LastCall; call != nil && r.test.EvaluateRun(newRun(call, attempts.LastOutput)).Status != testsuite.StatusPassed {
 			r.voidPasses()
@@ -272,7 +287,7 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 	run.IsSignaled, run.Stdout = verification.IsSignaled, run.Output[:min(verification.StdoutSize, len(run.Output))]
 	status := r.test.EvaluateRun(run).Status
 	if run.HasUsedNetwork = verification.UsedNetwork; status == testsuite.StatusFailed {
-		r.absentPaths = r.executor.listAbsentTemporaryPaths(verification)
+		r.absences = newAbsences(verification)
 	}
 	run.IsConclusive = verification.UsedNetwork || status == testsuite.StatusFailed && (len(r.Config.Labels) > 0 || r.repetition != nil)
 	switch {
@@ -305,18 +320,9 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 	return run, nil
 }
 
-// listAbsentTemporaryPaths returns the paths outside the project that a run has missed or created in e.temporaryDirectories.
-func (e *Executor) listAbsentTemporaryPaths(verification *userfiles.Verification) []string {
-	paths := slices.Clone(verification.MissedPaths)
-	for _, change := range verification.Changes {
-		if !filestamp.ReadStamp(change.Path).Exists() {
-			paths = append(paths, change.Path)
-		}
-	}
-	return slices.DeleteFunc(paths, func(name string) bool {
-		containsName := func(directory string) bool { return filetree.IsWithin(name, directory) }
-		return slices.ContainsFunc(e.roots, containsName) || !slices.ContainsFunc(e.temporaryDirectories, containsName)
-	})
+// isProjectPath reports whether the absolute path name is within e.roots.
+func (e *Executor) isProjectPath(name string) bool {
+	return slices.ContainsFunc(e.roots, func(root string) bool { return filetree.IsWithin(name, root) })
 }
 
 // findMaskedVariable returns the reason to run on the client if the test's command or one of the files at paths names a masked variable.
@@ -333,7 +339,7 @@ func (r *testRun) findMaskedVariable(paths []string) string {
 // findHardLink returns the reason to run on the client if one of the project's files at paths has several names, which a node cannot show.
 func (r *testRun) findHardLink(paths []string) string {
 	for _, name := range paths {
-		if userfilecache.IsSystemPath(name) && !slices.ContainsFunc(r.executor.roots, func(root string) bool { return filetree.IsWithin(name, root) }) {
+		if userfilecache.IsSystemPath(name) && !r.executor.isProjectPath(name) {
 			continue
 		}
 		if info, err := os.Lstat(name); err == nil && info.Mode().IsRegular() && filestamp.CountLinks(info) > 1 {
@@ -351,7 +357,10 @@ func (r *testRun) runLocally(ctx context.Context) (*testsuite.Run, error) {
 	}
 	defer slots.Release(slotCount)
 	r.ExplainRun(ctx, "it runs on this machine, because %s", r.localReason)
-	result, err := r.RunOnClient(ctx, test.NewLocalProcess(), test.Timeout, func() {})
+	process := test.NewLocalProcess()
+	// A tracer stops the test at each signal, which may be why it has timed out.
+	process.AvoidsTracer = r.executor.hasTimedOutOnNode[test.Index].Load()
+	result, err := r.RunOnClient(ctx, process, test.Timeout, func() {})
 	if failure, isStartError := errors.AsType[*poolsession.StartError](err); isStartError {
 		return &testsuite.Run{StartError: failure.Cause.Error(), Thread: uint32(r.GetThreadID())}, nil
 	} else if err != nil {

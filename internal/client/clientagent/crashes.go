@@ -24,7 +24,7 @@ type firstCrash struct {
 func (a *Agent) observeCrashes(call *Call, local *localCommand, process *command.Process) {
 	handleHit := a.gate.newHitHandler(func() uint32 { return a.calls.getSubject(local).Thread })
 	local.isCrashShown.Store(call.followsShownCrash)
-	process.RecordsCrashes, process.ExpectsCrash = os.Getenv(traceVariable) != "0", process.ExpectsCrash || call.followsShownCrash
+	process.RecordsCrashes, process.ExpectsCrash = os.Getenv(traceVariable) != "0" && !process.AvoidsTracer, process.ExpectsCrash || call.followsShownCrash
 	if !process.RecordsCrashes && process.ProgramObserver != nil {
 		process.ProgramObserver.HandleUnobservable(errors.New(traceVariable + " is 0"))
 		process.ProgramObserver = nil

@@ -65,6 +65,8 @@ type Process struct {
 	IgnoredSignals []syscall.Signal
 	// RecordsCrashes makes the calling process the tracer of an in-place command, as it is of all others, in order to see its crashes. IsConsole without ProgramObserver overrides it.
 	RecordsCrashes bool
+	// AvoidsTracer keeps a client from setting RecordsCrashes, since a tracer slows each signal.
+	AvoidsTracer bool
 	// ProgramObserver, unless nil, does that too, also with IsConsole. It excludes Observer.
 	ProgramObserver ProgramObserver
 	// ExpectsCrash keeps the crashes of the command from HandleHit.

@@ -168,6 +168,9 @@ const (
 	overheadDivisor = 10
 )
 
+// ErrTimedOut is wrapped by the error of CheckTimeout.
+var ErrTimedOut = errors.New("it timed out")
+
 // CheckTimeout returns an error if interception may be why a test or an action, which has ended, has exceeded timeout. Only its client can then judge it.
 func (s *Session) CheckTimeout(timeout time.Duration) error {
 	s.mutex.Lock()
@@ -181,7 +184,7 @@ func (s *Session) CheckTimeout(timeout time.Duration) error {
 		callCount = max(callCount, s.statuses.translationCount)
 	}
 	if time.Duration(callCount)*maxCallOverhead >= timeout/overheadDivisor {
-		return fmt.Errorf("it timed out after %d file system calls, and a node intercepts each", callCount)
+		return fmt.Errorf("%w after %d system calls, and a node intercepts each", ErrTimedOut, callCount)
 	}
 	return nil
 }

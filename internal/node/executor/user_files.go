@@ -59,7 +59,7 @@ func (e *Executor) runOnUserFiles(ctx context.Context, job *Job) (*pb.CommandRes
 		report = run.session.ListUses()
 	}
 	if err != nil {
-		result = &pb.CommandResult{ExitCode: 1, Node: e.Node.Peer.Name}
+		result = &pb.CommandResult{ExitCode: 1, Node: e.Node.Peer.Name, TimedOut: errors.Is(err, fileview.ErrTimedOut)}
 		if input, isInput := errors.AsType[*fileview.InputError](err); isInput && (errors.Is(err, userfilecache.ErrNoContent) || errors.Is(err, artifact.ErrLost)) {
 			report.LostPath = input.Path
 		}
