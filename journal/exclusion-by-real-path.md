@@ -19,7 +19,29 @@ Twelve reproductions sent excluded content to the pool, most after two ordinary 
 
 - That CMake writes `build.ninja` last. It then rewrites `cmake.check_cache`, which was withheld and watched, so every later command had something to read.
 - That another build directory's unobserved files should always be withheld. That kept an unrelated library's headers off the pool, so it needs a rule above or below that directory or its sources.
+- That each build directory should be judged by its own log. FetchContent runs Ninja inside a configuration, and the undated runs of that tainted the whole project. One inside a separate build directory is now left to the outer one.
 - That Autoconf's `config.log` dates a configuration. `config.status` appends to it during builds, so no file of such a directory is cleared by its time.
+
+## Costs
+
+libarchive 3.6.2 without tests, 268 edges, on three local nodes, once each. The counts were equal at e8326789 and after this change.
+
+| Rules | Edges on the pool or from its cache | On the client because of a rule |
+|---|---|---|
+| `.env`, `*.pem`, `/doc/*.txt` | 266 | 0 |
+| Those, after plain Ninja had built three objects and CMake had run again | 263 of 265 | 0 |
+| `archive_cryptor.c` | 260 | 6 |
+
+xz 5.4.1 could not serve as a second project, because its CMake files give two rules for `unxz`.
+
+With 50,000 files in 10,000 directories of an excluded `node_modules`, on four cores of a host at load 190, in three alternating runs:
+
+| | e8326789, in s | Now, in s |
+|---|---|---|
+| Eight local edges | 1.34, 1.43, 1.46 | 2.04, 1.84, 1.75 |
+| `allstop workspace`, without a build directory | 0.03, 0.09, 0.07 | 0.81, 0.80, 0.79 |
+
+That is the walk for links in the excluded tree. With a watch for each excluded file, which only a record needs, the listing took 1.2 to 1.3 s.
 
 ## What remains
 

@@ -126,3 +126,18 @@ func TestCopyInTheSourcesIsWithheldAfterMakeOrAHook(t *testing.T) {
 		})
 	}
 }
+
+// FetchContent runs Ninja during the configuration, and the replies of the file API follow the manifest.
+func TestCleanConfigurationWithANestedBuildIsSent(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "ninja", "cmake")
+	p := newKeyProject(t, harness.BorrowCluster(t), 3000, map[string]string{
+		"dependency/fetched.h": "", "out/.cmake/api/v1/query/codemodel-v2": "",
+		"CMakeLists.txt": "cmake_minimum_required(VERSION 3.16)\nproject(p NONE)\ninclude(FetchContent)\n" +
+			"FetchContent_Declare(dependency URL ${CMAKE_SOURCE_DIR}/dependency)\nFetchContent_MakeAvailable(dependency)\n",
+	})
+	p.runIn(".", "cmake", "-GNinja", "-B", "out").RequireSuccess(t)
+	listing := p.runIn(".", "local", "workspace").RequireSuccess(t)
+	require.Contains(t, listing, "+ out/_deps/dependency-src/fetched.h\n")
+	require.NotContains(t, listing, "may derive")
+}

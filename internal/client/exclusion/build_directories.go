@@ -90,3 +90,11 @@ func (w *walk) hasRuleFor(buildDirectory string) bool {
 		})
 	})
 }
+
+// isSubordinateBuild reports whether buildDirectory is inside a separate one, as for FetchContent. The commands and the configuration
+// of that one account for its files.
+func (w *walk) isSubordinateBuild(buildDirectory string) bool {
+	return slices.ContainsFunc(w.buildDirectories.listPaths(), func(outer string) bool {
+		return outer != buildDirectory && filetree.IsWithin(buildDirectory, outer) && !filetree.IsWithin(w.resolvePath(outer, readSourceDirectory(outer)), outer)
+	})
+}

@@ -3,6 +3,7 @@ package exclusion
 import (
 	"path"
 	"runtime"
+	"slices"
 
 	"allstop/internal/base/filestamp"
 )
@@ -18,6 +19,8 @@ func ListWithheldFiles(root string, names, furtherDirectories []string) (withhel
 	defer t.Close()
 	t.roots.addPath(root)
 	w := t.newWalk()
+	// A mount may have been left out because it does not respond.
+	furtherDirectories = slices.DeleteFunc(slices.Clone(furtherDirectories), isMountPoint)
 	for _, name := range names {
 		furtherDirectories = append(furtherDirectories, path.Dir(name))
 	}
@@ -30,8 +33,10 @@ func ListWithheldFiles(root string, names, furtherDirectories []string) (withhel
 	}
 	t.Refresh()
 	w = t.newWalk()
+	// Without any build there is no taint, and no need for a watch on each excluded file.
+	hasBuilds := len(t.buildDirectories.listPaths()) > 0 || slices.ContainsFunc(t.ruleDirectories.listPaths(), hasSharedRecord)
 	for _, name := range names {
-		if t.isTracking() && (w.isExcludedFile(name) || t.FindTaint(name, filestamp.ReadStamp(name)) != "") {
+		if t.isTracking() && (w.isExcludedFile(name) || hasBuilds && t.FindTaint(name, filestamp.ReadStamp(name)) != "") {
 			withheld = append(withheld, name)
 		}
 	}

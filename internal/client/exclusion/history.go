@@ -89,9 +89,10 @@ func (s *taintSet) applyHistories(histories []*history) {
 	}
 	s.importSharedEntries()
 	s.judgeAllFiles()
+	w := s.rules.newWalk()
 	for _, h := range histories {
 		// The build of an unrelated library has not read the project's excluded files.
-		if s.rules.HasRules() && (h.directory == s.record.directory || len(h.watched) > 0 || s.rules.newWalk().hasRuleFor(h.directory)) {
+		if s.rules.HasRules() && (h.directory == s.record.directory || len(h.watched) > 0 || w.hasRuleFor(h.directory) && !w.isSubordinateBuild(h.directory)) {
 			s.auditUnobservedRuns(h)
 		}
 	}

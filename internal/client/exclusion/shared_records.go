@@ -26,6 +26,14 @@ func getSharedDirectory() string {
 	return path.Join(state, "allstop/exclusions")
 }
 
+func getSharedPath(sharedDirectory, ruleDirectory string) string {
+	return fmt.Sprintf("%s/%x", sharedDirectory, sha256.Sum256([]byte(ruleDirectory)))
+}
+
+func hasSharedRecord(ruleDirectory string) bool {
+	return filestamp.ReadStamp(getSharedPath(getSharedDirectory(), ruleDirectory)).Exists()
+}
+
 // importSharedEntries opens the shared records of new rules, and applies what other invocations have appended to all.
 func (s *taintSet) importSharedEntries() {
 	for _, directory := range s.rules.ruleDirectories.listPaths()[len(s.record.shared):] {
@@ -37,7 +45,7 @@ func (s *taintSet) importSharedEntries() {
 }
 
 func (s *taintSet) openSharedRecord(ruleDirectory string) {
-	shared := &record{directory: "/", path: fmt.Sprintf("%s/%x", s.watches.sharedPath, sha256.Sum256([]byte(ruleDirectory))), isReadOnly: s.record.isReadOnly}
+	shared := &record{directory: "/", path: getSharedPath(s.watches.sharedPath, ruleDirectory), isReadOnly: s.record.isReadOnly}
 	defer func() { s.record.shared = append(s.record.shared, shared) }()
 	if s.watches.sharedPath == "" {
 		// Without that directory, no invocation has used the pool or shared a record.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"allstop/internal/base/filestamp"
@@ -186,7 +187,7 @@ func (t *Tracker) BeginCommand(command Command) (observer intercept.Handler, end
 		}
 	})
 	// A user who may not write the state cannot use the pool either, and builds as Ninja would.
-	if err != nil && !errors.Is(err, fs.ErrPermission) {
+	if err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) {
 		return nil, nil, fmt.Errorf("track excluded files: %w", err)
 	}
 	t.mutex.Lock()

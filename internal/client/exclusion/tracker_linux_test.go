@@ -328,3 +328,15 @@ func TestConfigurationIsJudgedByTheDepfileOfItsGenerator(t *testing.T) {
 		printf 'rule r\n command = true\n generator = 1\nbuild build.ninja: r\n depfile = build.ninja.d\n' >build.ninja`)
 	p.requireFiles("config.h", "")
 }
+
+func TestUnaccountedFileOfASeparateBuildDirectoryIsWithheldUnlessEmpty(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, "echo CMAKE_HOME_DIRECTORY:INTERNAL=.. >CMakeCache.txt")
+	p.runCommand("cp ../public observed")
+	p.tracker.Close()
+	p.runScript("cp ../key copy; touch report.xml; echo edit >>../public")
+	for range 2 {
+		p.startInvocation()
+		p.requireFiles("copy", "observed report.xml ../public")
+	}
+}

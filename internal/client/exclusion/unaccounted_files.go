@@ -15,7 +15,7 @@ import (
 
 var (
 	// configurationEnds are the files that a generator writes last.
-	configurationEnds = []string{cmakeDependencies, cmakeCacheName, cmakeCacheCheck, mesonInfoName + "/meson-info.json", "meson-logs/meson-log.txt"}
+	configurationEnds = []string{cmakeDependencies, cmakeCacheName, cmakeCacheCheck, ".cmake/api/v1/reply", mesonInfoName + "/meson-info.json", "meson-logs/meson-log.txt"}
 	// firstConfigurationEnds are created before anything can be built, and are never replaced.
 	firstConfigurationEnds = []string{cmakeCacheCheck, mesonInfoName}
 	// testLogDirectories have the logs of ctest and Meson, which their next run reads.
@@ -94,6 +94,7 @@ func (a *outputAudit) withholdUnaccountedFiles() {
 		_, isOutput := a.outputs[name]
 		switch stamp := filestamp.ReadStamp(name); {
 		case isOutput, !stamp.IsRegular(), stamp.ChangedNs < a.earliestNs, configurations.containsChange(stamp), a.observedPeriods.containsChange(stamp):
+		case stamp.Size == 0: // A report or a log has just been truncated, and its writer would count as a reader.
 		case a.isObserved(name, stamp), a.watches.isClientFile(name), a.isReleased(name):
 		case slices.ContainsFunc(testLogDirectories, func(directory string) bool { return strings.Contains(name, directory) }):
 		case a.directory == a.record.directory:
