@@ -134,7 +134,11 @@ func TestFailureOfAnEdgeOutlastsTheLossOfItsThread(t *testing.T) {
 	require.Equal(t, "\n", w.readFile("out/starts"))
 }
 
-func TestNinjaFinishesAloneIfNoNodeReturns(t *testing.T) {
+func TestNinjaFinishesAloneIfNoNodeReturns(t *testing.T) { checkNinjaFinishesAlone(t, 0) }
+
+func TestNinjaFinishesAloneIfOneNodeSurvives(t *testing.T) { checkNinjaFinishesAlone(t, 1) }
+
+func checkNinjaFinishesAlone(t *testing.T, survivorCount int) {
 	t.Parallel()
 	pool := harness.StartPool(t, nil, make([][]string, poolNodeCount))
 	p := newProject(t, map[string]string{
@@ -143,10 +147,10 @@ func TestNinjaFinishesAloneIfNoNodeReturns(t *testing.T) {
 	})
 	client := startProcess(t, pool.Client, "ninja", "-C", p.getPath("out"))
 	client.waitForOutput(`\[1/2\]`)
-	for _, node := range pool.Nodes {
+	for _, node := range pool.Nodes[survivorCount:] {
 		node.KillProcess()
 	}
-	require.Contains(t, client.requireExit(0), "no node has been alive for 30s. The remaining edges run on this machine")
+	require.Contains(t, client.requireExit(0), "the pool has had too few nodes for 30s. The remaining edges run on this machine")
 	require.Equal(t, "a\n", p.readFile("out/a"))
 }
 

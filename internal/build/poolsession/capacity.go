@@ -18,6 +18,8 @@ import (
 )
 
 const (
+	// minNodeCount is an owner of threads and its backup.
+	minNodeCount = 2
 	// minQueuedCount is the least number of jobs that wait on nodes, so that a free slot need not wait for the client.
 	minQueuedCount = 8
 	// maxExtraJobCount bounds the further jobs that a series of cache hits admits, since a hit takes no CPU slot.
@@ -28,7 +30,7 @@ const (
 	emptyPoolTimeout = 30 * time.Second
 )
 
-var errNoLiveNode = status.Error(codes.Unavailable, "no node is alive")
+var errNoLiveNode = status.Error(codes.Unavailable, "fewer than two nodes are in service, or none that the build can use")
 
 // Capacity decides how many remote jobs are in flight. The others wait in the engine, where the critical path can overtake them.
 // It is safe for concurrent use.
@@ -57,14 +59,17 @@ func (c *Capacity) measurePool(ctx context.Context, pool *client.Client) error {
 	if len(c.labels) > 0 && !slices.ContainsFunc(nodes, func(node *pb.NodeStatus) bool { return shard.MatchNode(node.Record, c.labels) }) {
 		return &client.ProgramError{Err: fmt.Errorf("no node has the labels %s; `allstop nodes` lists those that exist", shard.FormatLabels(c.labels))}
 	}
-	var size PoolSize
+	size, serviceCount := PoolSize{}, 0
 	for _, node := range nodes {
-		isUsable := node.Health != pb.NodeHealth_NODE_HEALTH_DEAD && !node.Record.Draining && shard.MatchNode(node.Record, c.labels)
-		if slotCount := int(node.Record.Slots); isUsable && (c.maxNodeCount == 0 || size.nodeCount < c.maxNodeCount) {
+		if node.Health == pb.NodeHealth_NODE_HEALTH_DEAD || node.Record.Draining {
+			continue
+		}
+		serviceCount++
+		if slotCount := int(node.Record.Slots); shard.MatchNode(node.Record, c.labels) && (c.maxNodeCount == 0 || size.nodeCount < c.maxNodeCount) {
 			size = PoolSize{size.nodeCount + 1, size.SlotCount + slotCount, max(size.MaxSlotCount, slotCount)}
 		}
 	}
-	if size.nodeCount == 0 {
+	if size.nodeCount == 0 || serviceCount < minNodeCount {
 		return errNoLiveNode
 	}
 	c.mutex.Lock()
@@ -86,7 +91,7 @@ func (c *Capacity) recordLiveNodes(nodes []*pb.NodeStatus) {
 	c.liveIncarnations = live
 }
 
-// monitorPool returns when ctx ends. It calls handleLoss after each measurement once no node has been alive for emptyPoolTimeout.
+// monitorPool returns when ctx ends. It calls handleLoss after each measurement once no node could take a thread for emptyPoolTimeout.
 // After the loss of any node it calls restoreFiles, until that returns true.
 func (c *Capacity) monitorPool(ctx context.Context, pool *client.Client, handleLoss func(cause error), restoreFiles func(context.Context) bool) {
 	for emptyDuration := time.Duration(0); wakeup.SleepFor(ctx, poolRefreshInterval); {
@@ -100,7 +105,7 @@ func (c *Capacity) monitorPool(ctx context.Context, pool *client.Client, handleL
 		if _, lacksLabels := errors.AsType[*client.ProgramError](err); !lacksLabels && !errors.Is(err, errNoLiveNode) {
 			emptyDuration = 0
 		} else if emptyDuration += poolRefreshInterval; emptyDuration > emptyPoolTimeout {
-			handleLoss(fmt.Errorf("no node has been alive for %v", emptyPoolTimeout))
+			handleLoss(fmt.Errorf("the pool has had too few nodes for %v", emptyPoolTimeout))
 		}
 	}
 }
