@@ -249,7 +249,8 @@ func RunDaemon(ctx context.Context, config Config) error {
 		return nil
 	})
 	gauges := append(n.listGauges(), metrics.NewExpiryGauge(credentials.GetExpiryTime))
-	group.Go(func() error { return metrics.ServeMetrics(ctx, config.MetricsAddress, n.agent.CheckHealth, gauges...) })
+	checkHealth := func() error { return n.agent.CheckRegistration(peer) }
+	group.Go(func() error { return metrics.ServeMetrics(ctx, config.MetricsAddress, checkHealth, gauges...) })
 	err = group.Wait()
 	// Closing the builds first keeps the deaths of their commands out of the event logs.
 	n.removeAllBuilds()

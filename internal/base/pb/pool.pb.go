@@ -769,8 +769,10 @@ type NodeStatus struct {
 	IsAbsent bool `protobuf:"varint,20,opt,name=is_absent,json=isAbsent" json:"is_absent,omitempty"`
 	// For how long this controller has considered the node dead. Like load, it is not in pool views.
 	DeadDurationNs int64 `protobuf:"varint,21,opt,name=dead_duration_ns,json=deadDurationNs" json:"dead_duration_ns,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node has restarted, and Raft still has the record of its previous incarnation.
+	AwaitsRegistration bool `protobuf:"varint,22,opt,name=awaits_registration,json=awaitsRegistration" json:"awaits_registration,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -850,6 +852,13 @@ func (x *NodeStatus) GetDeadDurationNs() int64 {
 		return x.DeadDurationNs
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetAwaitsRegistration() bool {
+	if x != nil {
+		return x.AwaitsRegistration
+	}
+	return false
 }
 
 // Shard is the unit of placement and recovery: threads of one build that have the same label
@@ -1017,8 +1026,10 @@ type LogConfiguration struct {
 	FollowsCrash bool `protobuf:"varint,4,opt,name=follows_crash,json=followsCrash" json:"follows_crash,omitempty"`
 	// Set if this generation begins with the state in which the previous owner has frozen the shard.
 	FollowsHandover bool `protobuf:"varint,5,opt,name=follows_handover,json=followsHandover" json:"follows_handover,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set if the owner only copies the log to new backups. The generation becomes active without it.
+	IsCopy        bool `protobuf:"varint,6,opt,name=is_copy,json=isCopy" json:"is_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogConfiguration) Reset() {
@@ -1086,6 +1097,13 @@ func (x *LogConfiguration) GetFollowsHandover() bool {
 	return false
 }
 
+func (x *LogConfiguration) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
+	}
+	return false
+}
+
 // BuildRecord is immutable once the state machine has returned it: an update replaces the record.
 type BuildRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1126,7 +1144,9 @@ type BuildRecord struct {
 	// The names of the nodes that have lost a shard while they counted as dead. Dropped when the build ends.
 	FencedOwners []string `protobuf:"bytes,32,rep,name=fenced_owners,json=fencedOwners" json:"fenced_owners,omitempty"`
 	// Becomes end once the client agent has killed its commands, in this term or a later one. Dropped when the build ends.
-	DecidedEnd    *BuildEnd `protobuf:"bytes,40,opt,name=decided_end,json=decidedEnd" json:"decided_end,omitempty"`
+	DecidedEnd *BuildEnd `protobuf:"bytes,40,opt,name=decided_end,json=decidedEnd" json:"decided_end,omitempty"`
+	// Absent or empty while the client has a connection.
+	ClientAbsence *ClientAbsence `protobuf:"bytes,41,opt,name=client_absence,json=clientAbsence" json:"client_absence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1315,6 +1335,67 @@ func (x *BuildRecord) GetDecidedEnd() *BuildEnd {
 	return nil
 }
 
+func (x *BuildRecord) GetClientAbsence() *ClientAbsence {
+	if x != nil {
+		return x.ClientAbsence
+	}
+	return nil
+}
+
+// ClientAbsence lets the next coordinator continue the wait for a client.
+type ClientAbsence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The part of the timeout that has passed. The time without a coordinator does not count.
+	DurationMs    int64 `protobuf:"varint,1,opt,name=duration_ms,json=durationMs" json:"duration_ms,omitempty"`
+	HasExited     bool  `protobuf:"varint,2,opt,name=has_exited,json=hasExited" json:"has_exited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClientAbsence) Reset() {
+	*x = ClientAbsence{}
+	mi := &file_allstop_v1_pool_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientAbsence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientAbsence) ProtoMessage() {}
+
+func (x *ClientAbsence) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientAbsence.ProtoReflect.Descriptor instead.
+func (*ClientAbsence) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ClientAbsence) GetDurationMs() int64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *ClientAbsence) GetHasExited() bool {
+	if x != nil {
+		return x.HasExited
+	}
+	return false
+}
+
 type BuildOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, main starts only once this debug session has set its breakpoints and called Start.
@@ -1343,7 +1424,7 @@ type BuildOptions struct {
 
 func (x *BuildOptions) Reset() {
 	*x = BuildOptions{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1436,7 @@ func (x *BuildOptions) String() string {
 func (*BuildOptions) ProtoMessage() {}
 
 func (x *BuildOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1449,7 @@ func (x *BuildOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildOptions.ProtoReflect.Descriptor instead.
 func (*BuildOptions) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BuildOptions) GetDebugSession() string {
@@ -1464,7 +1545,7 @@ type BuildEnd struct {
 
 func (x *BuildEnd) Reset() {
 	*x = BuildEnd{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1557,7 @@ func (x *BuildEnd) String() string {
 func (*BuildEnd) ProtoMessage() {}
 
 func (x *BuildEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1570,7 @@ func (x *BuildEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildEnd.ProtoReflect.Descriptor instead.
 func (*BuildEnd) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BuildEnd) GetState() BuildState {
@@ -1574,7 +1655,7 @@ type StoredOutcome struct {
 
 func (x *StoredOutcome) Reset() {
 	*x = StoredOutcome{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1667,7 @@ func (x *StoredOutcome) String() string {
 func (*StoredOutcome) ProtoMessage() {}
 
 func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1680,7 @@ func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredOutcome.ProtoReflect.Descriptor instead.
 func (*StoredOutcome) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoredOutcome) GetFormatVersion() uint32 {
@@ -1646,16 +1727,17 @@ type BuildUpdate struct {
 	DebugState      []byte            `protobuf:"bytes,9,opt,name=debug_state,json=debugState" json:"debug_state,omitempty"`
 	End             *BuildEnd         `protobuf:"bytes,10,opt,name=end" json:"end,omitempty"`
 	// Truncates trace_segments to trace_segment_index, then appends trace_segment.
-	TraceSegment      *ArtifactRef `protobuf:"bytes,11,opt,name=trace_segment,json=traceSegment" json:"trace_segment,omitempty"`
-	TraceSegmentIndex uint32       `protobuf:"varint,12,opt,name=trace_segment_index,json=traceSegmentIndex" json:"trace_segment_index,omitempty"`
-	DecidedEnd        *BuildEnd    `protobuf:"bytes,40,opt,name=decided_end,json=decidedEnd" json:"decided_end,omitempty"`
+	TraceSegment      *ArtifactRef   `protobuf:"bytes,11,opt,name=trace_segment,json=traceSegment" json:"trace_segment,omitempty"`
+	TraceSegmentIndex uint32         `protobuf:"varint,12,opt,name=trace_segment_index,json=traceSegmentIndex" json:"trace_segment_index,omitempty"`
+	DecidedEnd        *BuildEnd      `protobuf:"bytes,40,opt,name=decided_end,json=decidedEnd" json:"decided_end,omitempty"`
+	ClientAbsence     *ClientAbsence `protobuf:"bytes,41,opt,name=client_absence,json=clientAbsence" json:"client_absence,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BuildUpdate) Reset() {
 	*x = BuildUpdate{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1749,7 @@ func (x *BuildUpdate) String() string {
 func (*BuildUpdate) ProtoMessage() {}
 
 func (x *BuildUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1762,7 @@ func (x *BuildUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildUpdate.ProtoReflect.Descriptor instead.
 func (*BuildUpdate) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BuildUpdate) GetBuild() ids.Build {
@@ -1788,6 +1870,13 @@ func (x *BuildUpdate) GetDecidedEnd() *BuildEnd {
 	return nil
 }
 
+func (x *BuildUpdate) GetClientAbsence() *ClientAbsence {
+	if x != nil {
+		return x.ClientAbsence
+	}
+	return nil
+}
+
 // LogLine is one call of print. Shard and sequence identify it.
 type LogLine struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1809,7 +1898,7 @@ type LogLine struct {
 
 func (x *LogLine) Reset() {
 	*x = LogLine{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[15]
+	mi := &file_allstop_v1_pool_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1910,7 @@ func (x *LogLine) String() string {
 func (*LogLine) ProtoMessage() {}
 
 func (x *LogLine) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[15]
+	mi := &file_allstop_v1_pool_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1923,7 @@ func (x *LogLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogLine.ProtoReflect.Descriptor instead.
 func (*LogLine) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogLine) GetShard() uint32 {
@@ -1910,7 +1999,7 @@ type LogSegment struct {
 
 func (x *LogSegment) Reset() {
 	*x = LogSegment{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[16]
+	mi := &file_allstop_v1_pool_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +2011,7 @@ func (x *LogSegment) String() string {
 func (*LogSegment) ProtoMessage() {}
 
 func (x *LogSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[16]
+	mi := &file_allstop_v1_pool_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2024,7 @@ func (x *LogSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSegment.ProtoReflect.Descriptor instead.
 func (*LogSegment) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogSegment) GetFormatVersion() uint32 {
@@ -2011,7 +2100,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\n" +
 	"Impairment\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.allstop.v1.ImpairmentKindR\x04kind\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xb7\x02\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xe8\x02\n" +
 	"\n" +
 	"NodeStatus\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.allstop.v1.NodeRecordR\x06record\x12.\n" +
@@ -2022,7 +2111,8 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"impairment\x18\x05 \x01(\v2\x16.allstop.v1.ImpairmentR\n" +
 	"impairment\x12\x1b\n" +
 	"\tis_absent\x18\x14 \x01(\bR\bisAbsent\x12(\n" +
-	"\x10dead_duration_ns\x18\x15 \x01(\x03R\x0edeadDurationNs\"\x91\x03\n" +
+	"\x10dead_duration_ns\x18\x15 \x01(\x03R\x0edeadDurationNs\x12/\n" +
+	"\x13awaits_registration\x18\x16 \x01(\bR\x12awaitsRegistration\"\x91\x03\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12;\n" +
 	"\bselector\x18\x02 \x03(\v2\x1f.allstop.v1.Shard.SelectorEntryR\bselector\x126\n" +
@@ -2037,7 +2127,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"c\n" +
 	"\bHandover\x12.\n" +
 	"\x03log\x18\x01 \x01(\v2\x1c.allstop.v1.LogConfigurationR\x03log\x12'\n" +
-	"\x0fawaits_commands\x18\x02 \x01(\bR\x0eawaitsCommands\"\xd6\x01\n" +
+	"\x0fawaits_commands\x18\x02 \x01(\bR\x0eawaitsCommands\"\xef\x01\n" +
 	"\x10LogConfiguration\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -2045,7 +2135,8 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x05owner\x18\x02 \x01(\v2\x10.allstop.v1.PeerR\x05owner\x12*\n" +
 	"\abackups\x18\x03 \x03(\v2\x10.allstop.v1.PeerR\abackups\x12#\n" +
 	"\rfollows_crash\x18\x04 \x01(\bR\ffollowsCrash\x12)\n" +
-	"\x10follows_handover\x18\x05 \x01(\bR\x0ffollowsHandover\"\xe1\a\n" +
+	"\x10follows_handover\x18\x05 \x01(\bR\x0ffollowsHandover\x12\x17\n" +
+	"\ais_copy\x18\x06 \x01(\bR\x06isCopy\"\xa3\b\n" +
 	"\vBuildRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1f\n" +
@@ -2073,10 +2164,16 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x0etrace_segments\x18\x12 \x03(\v2\x17.allstop.v1.ArtifactRefR\rtraceSegments\x12#\n" +
 	"\rfenced_owners\x18  \x03(\tR\ffencedOwners\x125\n" +
 	"\vdecided_end\x18( \x01(\v2\x14.allstop.v1.BuildEndR\n" +
-	"decidedEnd\x1aB\n" +
+	"decidedEnd\x12@\n" +
+	"\x0eclient_absence\x18) \x01(\v2\x19.allstop.v1.ClientAbsenceR\rclientAbsence\x1aB\n" +
 	"\x14SavedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x96\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"O\n" +
+	"\rClientAbsence\x12\x1f\n" +
+	"\vduration_ms\x18\x01 \x01(\x03R\n" +
+	"durationMs\x12\x1d\n" +
+	"\n" +
+	"has_exited\x18\x02 \x01(\bR\thasExited\"\x96\x03\n" +
 	"\fBuildOptions\x12#\n" +
 	"\rdebug_session\x18\x01 \x01(\tR\fdebugSession\x12\x1b\n" +
 	"\tmax_nodes\x18\x02 \x01(\rR\bmaxNodes\x127\n" +
@@ -2105,7 +2202,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\rStoredOutcome\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x06result\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"\x8a\x06\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"\xcc\x06\n" +
 	"\vBuildUpdate\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
@@ -2126,7 +2223,8 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\rtrace_segment\x18\v \x01(\v2\x17.allstop.v1.ArtifactRefR\ftraceSegment\x12.\n" +
 	"\x13trace_segment_index\x18\f \x01(\rR\x11traceSegmentIndex\x125\n" +
 	"\vdecided_end\x18( \x01(\v2\x14.allstop.v1.BuildEndR\n" +
-	"decidedEnd\x1aB\n" +
+	"decidedEnd\x12@\n" +
+	"\x0eclient_absence\x18) \x01(\v2\x19.allstop.v1.ClientAbsenceR\rclientAbsence\x1aB\n" +
 	"\x14SavedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8b\x02\n" +
@@ -2188,7 +2286,7 @@ func file_allstop_v1_pool_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_pool_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_allstop_v1_pool_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_allstop_v1_pool_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_allstop_v1_pool_proto_goTypes = []any{
 	(Departure)(0),           // 0: allstop.v1.Departure
 	(NodeHealth)(0),          // 1: allstop.v1.NodeHealth
@@ -2205,35 +2303,36 @@ var file_allstop_v1_pool_proto_goTypes = []any{
 	(*Handover)(nil),         // 12: allstop.v1.Handover
 	(*LogConfiguration)(nil), // 13: allstop.v1.LogConfiguration
 	(*BuildRecord)(nil),      // 14: allstop.v1.BuildRecord
-	(*BuildOptions)(nil),     // 15: allstop.v1.BuildOptions
-	(*BuildEnd)(nil),         // 16: allstop.v1.BuildEnd
-	(*StoredOutcome)(nil),    // 17: allstop.v1.StoredOutcome
-	(*BuildUpdate)(nil),      // 18: allstop.v1.BuildUpdate
-	(*LogLine)(nil),          // 19: allstop.v1.LogLine
-	(*LogSegment)(nil),       // 20: allstop.v1.LogSegment
-	nil,                      // 21: allstop.v1.NodeRecord.LabelsEntry
-	nil,                      // 22: allstop.v1.NodeLoad.UserDemandsEntry
-	nil,                      // 23: allstop.v1.Shard.SelectorEntry
-	nil,                      // 24: allstop.v1.BuildRecord.SavedLineCountsEntry
-	nil,                      // 25: allstop.v1.BuildUpdate.SavedLineCountsEntry
-	(*Program)(nil),          // 26: allstop.v1.Program
-	(*ArtifactRef)(nil),      // 27: allstop.v1.ArtifactRef
-	(*Value)(nil),            // 28: allstop.v1.Value
+	(*ClientAbsence)(nil),    // 15: allstop.v1.ClientAbsence
+	(*BuildOptions)(nil),     // 16: allstop.v1.BuildOptions
+	(*BuildEnd)(nil),         // 17: allstop.v1.BuildEnd
+	(*StoredOutcome)(nil),    // 18: allstop.v1.StoredOutcome
+	(*BuildUpdate)(nil),      // 19: allstop.v1.BuildUpdate
+	(*LogLine)(nil),          // 20: allstop.v1.LogLine
+	(*LogSegment)(nil),       // 21: allstop.v1.LogSegment
+	nil,                      // 22: allstop.v1.NodeRecord.LabelsEntry
+	nil,                      // 23: allstop.v1.NodeLoad.UserDemandsEntry
+	nil,                      // 24: allstop.v1.Shard.SelectorEntry
+	nil,                      // 25: allstop.v1.BuildRecord.SavedLineCountsEntry
+	nil,                      // 26: allstop.v1.BuildUpdate.SavedLineCountsEntry
+	(*Program)(nil),          // 27: allstop.v1.Program
+	(*ArtifactRef)(nil),      // 28: allstop.v1.ArtifactRef
+	(*Value)(nil),            // 29: allstop.v1.Value
 }
 var file_allstop_v1_pool_proto_depIdxs = []int32{
 	4,  // 0: allstop.v1.NodeRecord.peer:type_name -> allstop.v1.Peer
-	21, // 1: allstop.v1.NodeRecord.labels:type_name -> allstop.v1.NodeRecord.LabelsEntry
+	22, // 1: allstop.v1.NodeRecord.labels:type_name -> allstop.v1.NodeRecord.LabelsEntry
 	0,  // 2: allstop.v1.NodeRecord.departure:type_name -> allstop.v1.Departure
 	9,  // 3: allstop.v1.NodeLoad.impairment:type_name -> allstop.v1.Impairment
 	8,  // 4: allstop.v1.NodeLoad.free_slots:type_name -> allstop.v1.FreeSlots
-	22, // 5: allstop.v1.NodeLoad.user_demands:type_name -> allstop.v1.NodeLoad.UserDemandsEntry
+	23, // 5: allstop.v1.NodeLoad.user_demands:type_name -> allstop.v1.NodeLoad.UserDemandsEntry
 	7,  // 6: allstop.v1.NodeLoad.slot_uses:type_name -> allstop.v1.SlotUse
 	2,  // 7: allstop.v1.Impairment.kind:type_name -> allstop.v1.ImpairmentKind
 	5,  // 8: allstop.v1.NodeStatus.record:type_name -> allstop.v1.NodeRecord
 	1,  // 9: allstop.v1.NodeStatus.health:type_name -> allstop.v1.NodeHealth
 	6,  // 10: allstop.v1.NodeStatus.load:type_name -> allstop.v1.NodeLoad
 	9,  // 11: allstop.v1.NodeStatus.impairment:type_name -> allstop.v1.Impairment
-	23, // 12: allstop.v1.Shard.selector:type_name -> allstop.v1.Shard.SelectorEntry
+	24, // 12: allstop.v1.Shard.selector:type_name -> allstop.v1.Shard.SelectorEntry
 	13, // 13: allstop.v1.Shard.current:type_name -> allstop.v1.LogConfiguration
 	13, // 14: allstop.v1.Shard.active:type_name -> allstop.v1.LogConfiguration
 	12, // 15: allstop.v1.Shard.handover:type_name -> allstop.v1.Handover
@@ -2241,34 +2340,36 @@ var file_allstop_v1_pool_proto_depIdxs = []int32{
 	13, // 17: allstop.v1.Handover.log:type_name -> allstop.v1.LogConfiguration
 	4,  // 18: allstop.v1.LogConfiguration.owner:type_name -> allstop.v1.Peer
 	4,  // 19: allstop.v1.LogConfiguration.backups:type_name -> allstop.v1.Peer
-	26, // 20: allstop.v1.BuildRecord.program:type_name -> allstop.v1.Program
-	15, // 21: allstop.v1.BuildRecord.options:type_name -> allstop.v1.BuildOptions
+	27, // 20: allstop.v1.BuildRecord.program:type_name -> allstop.v1.Program
+	16, // 21: allstop.v1.BuildRecord.options:type_name -> allstop.v1.BuildOptions
 	11, // 22: allstop.v1.BuildRecord.shards:type_name -> allstop.v1.Shard
-	27, // 23: allstop.v1.BuildRecord.log_segments:type_name -> allstop.v1.ArtifactRef
-	20, // 24: allstop.v1.BuildRecord.log_tail:type_name -> allstop.v1.LogSegment
-	24, // 25: allstop.v1.BuildRecord.saved_line_counts:type_name -> allstop.v1.BuildRecord.SavedLineCountsEntry
-	16, // 26: allstop.v1.BuildRecord.end:type_name -> allstop.v1.BuildEnd
-	27, // 27: allstop.v1.BuildRecord.trace_segments:type_name -> allstop.v1.ArtifactRef
-	16, // 28: allstop.v1.BuildRecord.decided_end:type_name -> allstop.v1.BuildEnd
-	3,  // 29: allstop.v1.BuildEnd.state:type_name -> allstop.v1.BuildState
-	28, // 30: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
-	27, // 31: allstop.v1.BuildEnd.stored_outcome:type_name -> allstop.v1.ArtifactRef
-	27, // 32: allstop.v1.BuildEnd.failure_cut:type_name -> allstop.v1.ArtifactRef
-	28, // 33: allstop.v1.StoredOutcome.result:type_name -> allstop.v1.Value
-	11, // 34: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
-	27, // 35: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
-	20, // 36: allstop.v1.BuildUpdate.log_tail:type_name -> allstop.v1.LogSegment
-	25, // 37: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
-	16, // 38: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
-	27, // 39: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
-	16, // 40: allstop.v1.BuildUpdate.decided_end:type_name -> allstop.v1.BuildEnd
-	28, // 41: allstop.v1.LogLine.attachment:type_name -> allstop.v1.Value
-	19, // 42: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	28, // 23: allstop.v1.BuildRecord.log_segments:type_name -> allstop.v1.ArtifactRef
+	21, // 24: allstop.v1.BuildRecord.log_tail:type_name -> allstop.v1.LogSegment
+	25, // 25: allstop.v1.BuildRecord.saved_line_counts:type_name -> allstop.v1.BuildRecord.SavedLineCountsEntry
+	17, // 26: allstop.v1.BuildRecord.end:type_name -> allstop.v1.BuildEnd
+	28, // 27: allstop.v1.BuildRecord.trace_segments:type_name -> allstop.v1.ArtifactRef
+	17, // 28: allstop.v1.BuildRecord.decided_end:type_name -> allstop.v1.BuildEnd
+	15, // 29: allstop.v1.BuildRecord.client_absence:type_name -> allstop.v1.ClientAbsence
+	3,  // 30: allstop.v1.BuildEnd.state:type_name -> allstop.v1.BuildState
+	29, // 31: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
+	28, // 32: allstop.v1.BuildEnd.stored_outcome:type_name -> allstop.v1.ArtifactRef
+	28, // 33: allstop.v1.BuildEnd.failure_cut:type_name -> allstop.v1.ArtifactRef
+	29, // 34: allstop.v1.StoredOutcome.result:type_name -> allstop.v1.Value
+	11, // 35: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
+	28, // 36: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
+	21, // 37: allstop.v1.BuildUpdate.log_tail:type_name -> allstop.v1.LogSegment
+	26, // 38: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
+	17, // 39: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
+	28, // 40: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
+	17, // 41: allstop.v1.BuildUpdate.decided_end:type_name -> allstop.v1.BuildEnd
+	15, // 42: allstop.v1.BuildUpdate.client_absence:type_name -> allstop.v1.ClientAbsence
+	29, // 43: allstop.v1.LogLine.attachment:type_name -> allstop.v1.Value
+	20, // 44: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_proto_init() }
@@ -2283,7 +2384,7 @@ func file_allstop_v1_pool_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_pool_proto_rawDesc), len(file_allstop_v1_pool_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

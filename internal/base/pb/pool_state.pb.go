@@ -58,6 +58,8 @@ type PoolCommand struct {
 	IsGroupRestart bool `protobuf:"varint,31,opt,name=is_group_restart,json=isGroupRestart" json:"is_group_restart,omitempty"`
 	// With add_marker: HistoryMarker.is_restore.
 	IsRestore bool `protobuf:"varint,40,opt,name=is_restore,json=isRestore" json:"is_restore,omitempty"`
+	// With is_restore: the running builds that would outlast the loss of all event logs fail too. Earlier releases left them running.
+	FailsRunningBuilds bool `protobuf:"varint,41,opt,name=fails_running_builds,json=failsRunningBuilds" json:"fails_running_builds,omitempty"`
 	// With remove_node: the node has been declared dead, so no drain can move the shards that still name it.
 	IsNodeDead bool `protobuf:"varint,32,opt,name=is_node_dead,json=isNodeDead" json:"is_node_dead,omitempty"`
 	// With register_node: the command fails if it adds a router to the one zone that has all others.
@@ -302,6 +304,13 @@ func (x *PoolCommand) GetIsGroupRestart() bool {
 func (x *PoolCommand) GetIsRestore() bool {
 	if x != nil {
 		return x.IsRestore
+	}
+	return false
+}
+
+func (x *PoolCommand) GetFailsRunningBuilds() bool {
+	if x != nil {
+		return x.FailsRunningBuilds
 	}
 	return false
 }
@@ -778,9 +787,11 @@ func (x *CoordinatorAssignment) GetControllers() []string {
 
 // QueuedBuildCancellation changes nothing if the build has left the queue.
 type QueuedBuildCancellation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
-	User          string                 `protobuf:"bytes,2,opt,name=user" json:"user,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Build ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	User  string                 `protobuf:"bytes,2,opt,name=user" json:"user,omitempty"`
+	// Replaces the error that names user.
+	Error         string `protobuf:"bytes,3,opt,name=error" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -829,13 +840,22 @@ func (x *QueuedBuildCancellation) GetUser() string {
 	return ""
 }
 
+func (x *QueuedBuildCancellation) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 type BuildExpiry struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	EndedBeforeUnixMs int64                  `protobuf:"varint,1,opt,name=ended_before_unix_ms,json=endedBeforeUnixMs" json:"ended_before_unix_ms,omitempty"`
 	// For reservations that were never submitted.
 	ReservedBeforeUnixMs int64 `protobuf:"varint,2,opt,name=reserved_before_unix_ms,json=reservedBeforeUnixMs" json:"reserved_before_unix_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// A reservation whose submission has been refused. It stays if another copy of that submission has been accepted.
+	RefusedBuild  uint64 `protobuf:"varint,3,opt,name=refused_build,json=refusedBuild" json:"refused_build,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BuildExpiry) Reset() {
@@ -878,6 +898,13 @@ func (x *BuildExpiry) GetEndedBeforeUnixMs() int64 {
 func (x *BuildExpiry) GetReservedBeforeUnixMs() int64 {
 	if x != nil {
 		return x.ReservedBeforeUnixMs
+	}
+	return 0
+}
+
+func (x *BuildExpiry) GetRefusedBuild() uint64 {
+	if x != nil {
+		return x.RefusedBuild
 	}
 	return 0
 }
@@ -1137,7 +1164,7 @@ var File_allstop_v1_pool_state_proto protoreflect.FileDescriptor
 const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/pool_state.proto\x12\n" +
-	"allstop.v1\x1a\x19allstop/v1/handover.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\x1a\x16allstop/v1/quota.proto\"\xfc\v\n" +
+	"allstop.v1\x1a\x19allstop/v1/handover.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\x1a\x16allstop/v1/quota.proto\"\xae\f\n" +
 	"\vPoolCommand\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12=\n" +
@@ -1170,7 +1197,8 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"last_build\x18\x1e \x01(\x04R\tlastBuild\x12(\n" +
 	"\x10is_group_restart\x18\x1f \x01(\bR\x0eisGroupRestart\x12\x1d\n" +
 	"\n" +
-	"is_restore\x18( \x01(\bR\tisRestore\x12 \n" +
+	"is_restore\x18( \x01(\bR\tisRestore\x120\n" +
+	"\x14fails_running_builds\x18) \x01(\bR\x12failsRunningBuilds\x12 \n" +
 	"\fis_node_dead\x18  \x01(\bR\n" +
 	"isNodeDead\x12,\n" +
 	"\x12checks_router_zone\x18! \x01(\bR\x10checksRouterZone\x12:\n" +
@@ -1198,13 +1226,15 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\x15CoordinatorAssignment\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12#\n" +
 	"\rprevious_term\x18\x02 \x01(\x04R\fpreviousTerm\x12 \n" +
-	"\vcontrollers\x18\x03 \x03(\tR\vcontrollers\"C\n" +
+	"\vcontrollers\x18\x03 \x03(\tR\vcontrollers\"Y\n" +
 	"\x17QueuedBuildCancellation\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
-	"\x04user\x18\x02 \x01(\tR\x04user\"u\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"\x9a\x01\n" +
 	"\vBuildExpiry\x12/\n" +
 	"\x14ended_before_unix_ms\x18\x01 \x01(\x03R\x11endedBeforeUnixMs\x125\n" +
-	"\x17reserved_before_unix_ms\x18\x02 \x01(\x03R\x14reservedBeforeUnixMs\"\xe0\x06\n" +
+	"\x17reserved_before_unix_ms\x18\x02 \x01(\x03R\x14reservedBeforeUnixMs\x12#\n" +
+	"\rrefused_build\x18\x03 \x01(\x04R\frefusedBuild\"\xe0\x06\n" +
 	"\fPoolSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +

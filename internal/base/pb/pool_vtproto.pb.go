@@ -498,6 +498,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsRegistration {
+		i--
+		if m.AwaitsRegistration {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.DeadDurationNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadDurationNs))
 		i--
@@ -751,6 +763,16 @@ func (m *LogConfiguration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCopy {
+		i--
+		if m.IsCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.FollowsHandover {
 		i--
@@ -1312,6 +1334,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.DeadDurationNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeadDurationNs))
 	}
+	if m.AwaitsRegistration {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1396,6 +1421,9 @@ func (m *LogConfiguration) SizeVT() (n int) {
 		n += 2
 	}
 	if m.FollowsHandover {
+		n += 2
+	}
+	if m.IsCopy {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2959,6 +2987,26 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsRegistration", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsRegistration = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3607,6 +3655,26 @@ func (m *LogConfiguration) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FollowsHandover = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -174,6 +174,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Impairment = m.Impairment.CloneVT()
 	r.IsAbsent = m.IsAbsent
 	r.DeadDurationNs = m.DeadDurationNs
+	r.AwaitsRegistration = m.AwaitsRegistration
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -460,6 +461,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.DeadDurationNs != that.DeadDurationNs {
+		return false
+	}
+	if this.AwaitsRegistration != that.AwaitsRegistration {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

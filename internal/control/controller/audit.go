@@ -126,14 +126,14 @@ func (c *controller) auditCall(ctx context.Context, access buildAccess, action, 
 
 // auditExecutionControl writes a record while call runs, and withdraws it if call is refused. A call that was interrupted may have
 // taken effect, so its record stays. Success waits for the write. A session, whose next stop would wait for a disk with it,
-// needs only forwardAuditRecord. That precedes call, because an event can confirm the action before call returns. A pause must
+// needs only protectAuditRecord. That precedes call, because an event can confirm the action before call returns. A pause must
 // not be delayed, and its session repeats it until it succeeds.
 func (c *controller) auditExecutionControl(ctx context.Context, access buildAccess, session, action, detail string, call func() error) error {
 	record := newAuditRecord(access.user, action, access.record.Id, detail)
 	copied := &pb.AuditRecordCopy{Record: record, Stamp: c.state.NewRequestStamp()}
 	saved := c.startAuditWrite(newAuditCopyCommand(copied), nil)
 	if session != "" && action != pauseAction {
-		if err := c.forwardAuditRecord(ctx, copied); err != nil {
+		if err := c.protectAuditRecord(ctx, copied, saved); err != nil {
 			return err
 		}
 	}
@@ -148,9 +148,17 @@ func (c *controller) auditExecutionControl(ctx context.Context, access buildAcce
 		return c.waitForDurableRecord(ctx, copied, saved)
 	}
 	if err == nil && action == pauseAction {
-		return c.forwardAuditRecord(ctx, copied)
+		return c.protectAuditRecord(ctx, copied, saved)
 	}
 	return err
+}
+
+// protectAuditRecord returns once copied survives a crash of this controller. Only a pool without another waits for a disk. saved is as in waitForDurableRecord.
+func (c *controller) protectAuditRecord(ctx context.Context, copied *pb.AuditRecordCopy, saved chan struct{}) error {
+	if len(c.listVoterZones()) == 1 {
+		return c.waitForAuditWrite(ctx, saved)
+	}
+	return c.forwardAuditRecord(ctx, copied)
 }
 
 func logAuditRecord(record *pb.AuditRecord) {

@@ -27,7 +27,11 @@ func (s *buildService) WatchBuild(request *pb.WatchBuildRequest, stream grpc.Ser
 		}
 		return stream.Send(progress)
 	})
+	isClient := request.IsClient && access.user.Name == access.record.Owner
 	if access.record.Queued {
+		if isClient {
+			defer c.trackQueuedClient(ctx, access.record)()
+		}
 		if err := send(&pb.BuildProgress{Status: c.describeBuild(access.record)}); err != nil || !request.Follow {
 			return err
 		}
@@ -43,7 +47,7 @@ func (s *buildService) WatchBuild(request *pb.WatchBuildRequest, stream grpc.Ser
 		}
 		return coordinator.WatchEndedBuild(ctx, access.record, c.artifacts, request, send)
 	}
-	if request.IsClient && access.user.Name == access.record.Owner {
+	if isClient {
 		defer access.coordinator.TrackClientConnection(ctx)()
 	}
 	return access.coordinator.WatchBuild(ctx, request, send)

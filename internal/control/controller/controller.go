@@ -71,6 +71,8 @@ type Config struct {
 }
 
 type controller struct {
+	queuedClients queuedClients
+
 	config      Config
 	name        string
 	server      *transport.Server

@@ -56,6 +56,7 @@ func (c *controller) newCoordinator(record *pb.BuildRecord) *coordinator.Coordin
 	recordAdmission(record)
 	return coordinator.New(coordinator.Config{
 		Record: record, Pool: c, Artifacts: c.artifacts, MaxStopDuration: c.config.MaxStopDuration, MaxClientSilence: c.config.MaxClientSilence,
+		Presence:    c.queuedClients.getTracker(record, c.config.MaxClientSilence),
 		DebugCopies: debugCopyStore{c, record.Id, record.Term}, HandleConfirmedEnd: func() { c.markEndConfirmed(record.Id) },
 		IsSessionAuthorized: func(session *pb.DebugSession) bool {
 			user := identity.Identity{Role: identity.Role(session.Role), Name: session.User, Serial: session.Serial, Groups: identity.GroupSet(session.Groups)}

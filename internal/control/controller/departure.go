@@ -71,11 +71,22 @@ func (t absenceTracker) listRemovableNodes(nodes []*pb.NodeStatus, now time.Time
 			silenceTime = now
 		}
 		next[record.Peer.Name] = silenceTime
-		if now.Sub(silenceTime) >= absenceTimeout || record.Departure == pb.Departure_DEPARTURE_COMPLETE && (record.Router || hasSubstitute(record, nodes)) {
+		if now.Sub(silenceTime) >= absenceTimeout || record.Departure == pb.Departure_DEPARTURE_COMPLETE && (record.Router && canRejoin(record, nodes) || hasSubstitute(record, nodes) && !record.Router) {
 			removable = append(removable, node)
 		}
 	}
 	return removable, next
+}
+
+// canRejoin reports whether the router of record would be accepted as a new one. Otherwise only its registration lets it restart.
+func canRejoin(record *pb.NodeRecord, nodes []*pb.NodeStatus) bool {
+	var others []*pb.NodeRecord
+	for _, node := range nodes {
+		if node.Record != record && node.Record.Departure == pb.Departure_DEPARTURE_UNSPECIFIED {
+			others = append(others, node.Record)
+		}
+	}
+	return slices.ContainsFunc(others, (*pb.NodeRecord).GetRouter) && membership.CheckRouterZone(others, record) == nil || record.Labels[membership.ZoneLabel] == ""
 }
 
 func hasSubstitute(record *pb.NodeRecord, nodes []*pb.NodeStatus) bool {

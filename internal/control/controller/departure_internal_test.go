@@ -28,3 +28,17 @@ func TestDepartedNodeStaysRegisteredOnlyWhileBuildsMayNeedIt(t *testing.T) {
 	removable, _ = absences.listRemovableNodes(nodes, startTime.Add(absenceTimeout))
 	require.Equal(t, nodes[3:], removable)
 }
+
+func TestRouterThatCouldNotRejoinStaysRegisteredForARestart(t *testing.T) {
+	for otherZone, expectedCount := range map[string]int{"a": 0, "b": 1} {
+		newRouter := func(name ids.Node, zone string, health pb.NodeHealth, departure pb.Departure) *pb.NodeStatus {
+			record := &pb.NodeRecord{Peer: &pb.Peer{Name: name}, Router: true, Departure: departure, Labels: map[string]string{"zone": zone}}
+			return &pb.NodeStatus{Record: record, Health: health}
+		}
+		removable, _ := absenceTracker(nil).listRemovableNodes([]*pb.NodeStatus{
+			newRouter("departed", "a", pb.NodeHealth_NODE_HEALTH_DEAD, pb.Departure_DEPARTURE_COMPLETE),
+			newRouter("other", otherZone, pb.NodeHealth_NODE_HEALTH_ALIVE, pb.Departure_DEPARTURE_UNSPECIFIED),
+		}, time.Unix(1, 0))
+		require.Len(t, removable, expectedCount)
+	}
+}

@@ -41,6 +41,8 @@ func (c *controller) runMaintenance(ctx context.Context) {
 		}
 		status, _ := c.raft.GetStatus()
 		if !status.Ready {
+			// No client can reach this controller now, so the time does not count.
+			c.queuedClients.deleteTrackers(func(buildTerm) bool { return true })
 			continue
 		}
 		var registrations []*pb.PoolCommand
@@ -49,7 +51,7 @@ func (c *controller) runMaintenance(ctx context.Context) {
 		if isTick {
 			var removals []*pb.PoolCommand
 			removals, absences = c.planRemovals(status, absences)
-			commands = slices.Concat(commands, removals, c.planHandovers(ctx), c.planExpiry(status), c.planAdmission(status))
+			commands = slices.Concat(commands, removals, c.planHandovers(ctx), c.planExpiry(status), c.planAdmission(status), c.planClientAbsences())
 			c.updateOwnAddress(ctx, status)
 		}
 		if len(commands) > 0 {

@@ -43,7 +43,7 @@ func (s *poolService) SubmitBuild(ctx context.Context, request *pb.SubmitBuildRe
 		return c.describeBuild(record), nil
 	}
 	if err := s.checkSubmission(ctx, user, request); err != nil {
-		return nil, err
+		return nil, s.releaseRefusedUpload(ctx, user, request, err)
 	}
 	request.Program.Owner = user.Name
 	var maxTotalProgramSize uint64
@@ -65,11 +65,21 @@ func (s *poolService) SubmitBuild(ctx context.Context, request *pb.SubmitBuildRe
 	}}})
 	record := cmp.Or(result.Record, s.findSubmittedBuild(user, request.UploadId))
 	if record == nil {
-		return nil, err
+		return nil, s.releaseRefusedUpload(ctx, user, request, err)
 	}
 	buildStatus := c.describeBuild(record)
 	buildStatus.UnknownNames = c.state.ListUnknownNames(record.SharedWith)
 	return buildStatus, nil
+}
+
+// releaseRefusedUpload returns cause. If that is a refusal, which no client repeats, it first ends the reservation of request, and so its pins.
+func (s *poolService) releaseRefusedUpload(ctx context.Context, user identity.Identity, request *pb.SubmitBuildRequest, cause error) error {
+	build, isReserved := s.controller.state.FindReservation(user.Name, request.UploadId)
+	if code := status.Code(cause); isReserved && (code == codes.ResourceExhausted || code == codes.InvalidArgument) {
+		command := &pb.PoolCommand{Kind: &pb.PoolCommand_ExpireBuilds{ExpireBuilds: &pb.BuildExpiry{RefusedBuild: uint64(build)}}}
+		_, _ = s.controller.applyClientCommand(context.WithoutCancel(ctx), command) // After a failure, reservationTimeout ends it.
+	}
+	return cause
 }
 
 func (s *poolService) findSubmittedBuild(user identity.Identity, uploadID string) *pb.BuildRecord {

@@ -11,7 +11,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/base/pb"
+	"allstop/internal/control/consensus"
+	"allstop/internal/control/poolstate"
+	"allstop/internal/net/identity"
 	"allstop/internal/net/transport"
+	"allstop/internal/net/transport/transporttest"
 )
 
 func createStampedContext(t *testing.T, client testClient) context.Context {
@@ -86,4 +90,24 @@ func TestRaisedLimitStartsQueuedBuilds(t *testing.T) {
 	pool.config.MaxRunningBuilds = 2
 	pool.controllers[0].startController()
 	waitForTerm(t, nodes, queued.Build, 1)
+}
+
+func TestSoleControllerCommitsARecordBeforeASessionActs(t *testing.T) {
+	t.Parallel()
+	member := transporttest.NewPool(t).NewMember(identity.RoleController, "sole")
+	c := &controller{state: poolstate.New()}
+	var err error
+	c.raft, err = consensus.OpenNode(consensus.Config{
+		Name: "sole", Directory: t.TempDir(), Addresses: map[string]string{"sole": member.Server.GetAddress()}, Bootstrap: true,
+		Listener: member.Server.ListenStreams(transport.LaneRaft, []identity.Role{identity.RoleController}), Dialer: member.Dialer,
+		StateMachine: c.state, History: c.state,
+	})
+	require.NoError(t, err)
+	c.name, c.coordinators = "sole", &coordinatorSet{ctx: t.Context()}
+	runInBackground(t, func(ctx context.Context) { _ = c.raft.RunMember(ctx) })
+	waitUntil(t, func() bool { raftStatus, _ := c.raft.GetStatus(); return raftStatus.Ready })
+	require.NoError(t, c.auditExecutionControl(t.Context(), buildAccess{record: &pb.BuildRecord{Id: 1}}, "session", "step", "", func() error {
+		require.Len(t, c.state.ListAuditRecords(1), 1)
+		return nil
+	}))
 }

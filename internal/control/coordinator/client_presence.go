@@ -34,8 +34,18 @@ func newClientPresence(config Config) *presence.Tracker {
 	} else if !config.Record.Options.GetEndsWithClient() {
 		return nil
 	}
-	return presence.NewTracker(timeouts, time.Now())
+	tracker := presence.NewTracker(timeouts, time.Now())
+	tracker.ContinueAbsence(config.Record.ClientAbsence, time.Now())
+	return tracker
 }
+
+// NewQueuedPresence returns the tracker for Config.Presence of the queued build of record, or nil if that outlives its client.
+func NewQueuedPresence(record *pb.BuildRecord, maxClientSilence time.Duration) *presence.Tracker {
+	return newClientPresence(Config{Record: record, MaxClientSilence: maxClientSilence})
+}
+
+// DescribeClientLoss returns the error of a build whose tracker has expired with reason.
+func DescribeClientLoss(reason string) string { return clientLossPrefix + reason }
 
 // IsClientLoss reports whether end, which may be nil, is the cancellation of a build whose client was absent.
 func IsClientLoss(end *pb.BuildEnd) bool {
@@ -63,8 +73,12 @@ func (c *Coordinator) monitorPresence(ctx context.Context) {
 	for c.presence != nil && wakeup.SleepFor(ctx, presenceCheckInterval) {
 		if reason := c.presence.Expire(time.Now()); reason != "" {
 			c.loop.RunEvent(func() {
-				c.decideEnd(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_CANCELLED, Error: clientLossPrefix + reason})
+				c.decideEnd(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_CANCELLED, Error: DescribeClientLoss(reason)})
 			})
+			return
+		}
+		if absence := c.presence.TakeAbsenceChange(time.Now()); absence != nil {
+			_ = c.updateBuild(ctx, &pb.BuildUpdate{ClientAbsence: absence}) // A failure ends the term.
 		}
 	}
 }

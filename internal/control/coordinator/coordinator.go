@@ -9,6 +9,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -49,6 +50,8 @@ type Pool interface {
 
 // Config describes one term of a build's coordination.
 type Config struct {
+	// Presence has followed the client while the build was queued in this term. It may be nil.
+	Presence        *presence.Tracker
 	Record          *pb.BuildRecord
 	Pool            Pool
 	Artifacts       *artifact.Remote
@@ -149,7 +152,7 @@ func New(config Config) *Coordinator {
 	// A stop may come before any node has received main, in any term. If main has ended, the state of its shard says so.
 	mainShard := findMainShard(config.Record.Shards)
 	c.threads.PlaceThread(shard.NewMainInfo(mainShard), mainShard)
-	c.client, c.fileQueries, c.presence = newClientLink(config.Record), userfilecache.NewRelay(), newClientPresence(config)
+	c.client, c.fileQueries, c.presence = newClientLink(config.Record), userfilecache.NewRelay(), cmp.Or(config.Presence, newClientPresence(config))
 	c.done, c.stop = context.WithCancel(context.Background())
 	c.running, c.stopRunning = context.WithCancel(c.done)
 	c.debug = debugserver.New(debugserver.Config{Record: config.Record, Loop: c.loop, Threads: c.threads, MaxStopDuration: config.MaxStopDuration, MaxClientSilence: config.MaxClientSilence})

@@ -186,6 +186,7 @@ func (s *State) updateBuild(update *pb.BuildUpdate, timeUnixMs int64) (*pb.Build
 		record.DebugState = update.DebugState
 	}
 	record.DecidedEnd = cmp.Or(update.DecidedEnd, record.DecidedEnd)
+	record.ClientAbsence = cmp.Or(update.ClientAbsence, record.ClientAbsence)
 	if update.End != nil {
 		s.endBuild(record, update.End, timeUnixMs)
 	} else {
@@ -249,7 +250,7 @@ func (s *State) endBuild(record *pb.BuildRecord, end *pb.BuildEnd, timeUnixMs in
 	end.EndTimeUnixMs = cmp.Or(end.EndTimeUnixMs, timeUnixMs)
 	s.renewReservation(record.Id, timeUnixMs)
 	wasRunning := !record.Queued
-	record.End, record.DecidedEnd, record.Queued = end, nil, false
+	record.End, record.DecidedEnd, record.ClientAbsence, record.Queued = end, nil, nil, false
 	record.Program, record.Shards, record.DebugState, record.SavedLineCounts, record.FencedOwners = nil, nil, nil, nil, nil
 	s.storeBuild(record)
 	s.recordEnd(record.Owner, wasRunning)
@@ -262,7 +263,7 @@ func (s *State) cancelQueuedBuild(cancellation *pb.QueuedBuildCancellation, time
 		return record, err
 	}
 	record = copyRecord(record)
-	s.endBuild(record, &pb.BuildEnd{State: pb.BuildState_BUILD_STATE_CANCELLED, Error: "killed by " + cancellation.User}, timeUnixMs)
+	s.endBuild(record, &pb.BuildEnd{State: pb.BuildState_BUILD_STATE_CANCELLED, Error: cmp.Or(cancellation.Error, "killed by "+cancellation.User)}, timeUnixMs)
 	return record, nil
 }
 

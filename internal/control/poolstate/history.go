@@ -2,6 +2,7 @@ package poolstate
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -16,7 +17,7 @@ import (
 // That exceeds every lost id, unless the clock has gone back or the pool has averaged 1,000 builds a second.
 // The history is then unconfirmed until the next ConfirmHistory command.
 func (*State) EncodeMarkerCommand(isRestored, isGroupRestart bool) ([]byte, error) {
-	command := &pb.PoolCommand{Kind: &pb.PoolCommand_AddMarker{AddMarker: rand.Uint64()}, IsGroupRestart: isGroupRestart, IsRestore: isRestored}
+	command := &pb.PoolCommand{Kind: &pb.PoolCommand_AddMarker{AddMarker: rand.Uint64()}, IsGroupRestart: isGroupRestart, IsRestore: isRestored, FailsRunningBuilds: isRestored}
 	if isGroupRestart {
 		command.TimeUnixMs = time.Now().UnixMilli()
 		command.LastBuild = ids.Build(command.TimeUnixMs)
@@ -31,6 +32,22 @@ func (s *State) addMarker(command *pb.PoolCommand) {
 	s.isHistoryUnconfirmed = s.isHistoryUnconfirmed || command.IsRestore || command.IsGroupRestart && len(s.nodes) > 0
 	if command.IsRestore {
 		s.failRestoredQueuedBuilds(s.lastBuild, command.TimeUnixMs)
+	}
+	if command.FailsRunningBuilds {
+		s.failRestoredRunningBuilds(command.TimeUnixMs)
+	}
+}
+
+// failRestoredRunningBuilds ends the running builds with a client agent or without an event log. The others fail with their lost logs.
+func (s *State) failRestoredRunningBuilds(timeUnixMs int64) {
+	for _, record := range listValues(s.unended) {
+		hasLog := slices.ContainsFunc(record.Shards, func(shard *pb.Shard) bool { return shard.Active != nil })
+		if len(record.Options.GetClientKeyDigest()) > 0 || !hasLog {
+			s.endBuild(copyRecord(record), &pb.BuildEnd{
+				State: pb.BuildState_BUILD_STATE_FAILED,
+				Error: "the controllers were restored to a state in which the build was running, so its end and the rest of its log are unknown",
+			}, timeUnixMs)
+		}
 	}
 }
 

@@ -83,7 +83,7 @@ func (s *State) listExpiring(expiry *pb.BuildExpiry) []*pb.BuildReservation {
 	var expiring []*pb.BuildReservation
 	for build, reservation := range s.reservations {
 		record := s.builds[build]
-		if record == nil && reservation.TimeUnixMs < expiry.ReservedBeforeUnixMs ||
+		if record == nil && (reservation.TimeUnixMs < expiry.ReservedBeforeUnixMs || build == ids.Build(expiry.RefusedBuild)) ||
 			record.GetEnd() != nil && max(record.End.EndTimeUnixMs, reservation.TimeUnixMs) < expiry.EndedBeforeUnixMs {
 			expiring = append(expiring, reservation)
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	ReconnectionTimeout = 5 * time.Minute
 	// contactTimeout is the silence up to which a client is in contact. It sends a probe every second.
 	contactTimeout = 3 * time.Second
+	// maxSaveInterval bounds the part of an absence that a failover can forget.
+	maxSaveInterval = 10 * time.Second
 )
 
 // Timeouts are the durations after which a client without a connection is given up.
@@ -38,12 +41,44 @@ type Tracker struct {
 	// deadline is zero while that connection is open, and after Expire has succeeded.
 	deadline  time.Time
 	hasExited bool
+	// saved is the argument of the last ContinueAbsence, or the last result of TakeAbsenceChange. It may be nil.
+	saved *pb.ClientAbsence
 }
 
 // NewTracker returns a tracker whose client has been silent since now.
 func NewTracker(timeouts Timeouts, now time.Time) *Tracker {
 	timeouts.Exit = min(timeouts.Exit, timeouts.Silence)
 	return &Tracker{timeouts: timeouts, deadline: now.Add(timeouts.Silence)}
+}
+
+// ContinueAbsence precedes all other calls. absence is what an earlier tracker has saved, or nil. The client gets contactTimeout at least.
+func (t *Tracker) ContinueAbsence(absence *pb.ClientAbsence, now time.Time) {
+	t.saved, t.hasExited = absence, absence.GetHasExited()
+	timeout := t.getTimeout()
+	t.deadline = now.Add(max(timeout-time.Duration(absence.GetDurationMs())*time.Millisecond, min(contactTimeout, timeout)))
+}
+
+func (t *Tracker) getTimeout() time.Duration {
+	if t.hasExited {
+		return t.timeouts.Exit
+	}
+	return t.timeouts.Silence
+}
+
+// TakeAbsenceChange returns what to save for a later tracker, or nil if that has hardly changed. An absence below contactTimeout counts as none.
+func (t *Tracker) TakeAbsenceChange(now time.Time) *pb.ClientAbsence {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	absence := &pb.ClientAbsence{}
+	if duration := t.getTimeout() - t.deadline.Sub(now); !t.deadline.IsZero() && duration >= contactTimeout {
+		absence = &pb.ClientAbsence{DurationMs: duration.Milliseconds(), HasExited: t.hasExited}
+	}
+	growth := time.Duration(absence.DurationMs-t.saved.GetDurationMs()) * time.Millisecond
+	if absence.HasExited == t.saved.GetHasExited() && growth >= 0 && growth <= min(t.getTimeout()/10, maxSaveInterval) {
+		return nil
+	}
+	t.saved = absence
+	return absence
 }
 
 // AddConnection returns the function to call at the end of that connection, with the time for which it had been silent by then.
@@ -92,10 +127,24 @@ func (t *Tracker) GetDeadline() time.Time {
 func (t *Tracker) Expire(now time.Time) (reason string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if reason = t.describeExpiry(now); reason != "" {
+		t.deadline = time.Time{}
+	}
+	return reason
+}
+
+// CheckExpiry is Expire without an effect.
+func (t *Tracker) CheckExpiry(now time.Time) (reason string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.describeExpiry(now)
+}
+
+func (t *Tracker) describeExpiry(now time.Time) string {
 	if t.deadline.IsZero() || now.Before(t.deadline) {
 		return ""
 	}
-	if t.deadline = (time.Time{}); t.hasExited {
+	if t.hasExited {
 		return fmt.Sprintf("has closed its connection, and opened no other for %v", t.timeouts.Exit)
 	}
 	return fmt.Sprintf("has been silent for %v", t.timeouts.Silence)

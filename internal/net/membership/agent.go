@@ -99,6 +99,15 @@ func (a *Agent) CheckHealth() error {
 	return nil
 }
 
+// CheckRegistration is CheckHealth, but also requires that Raft has the incarnation self.
+func (a *Agent) CheckRegistration(self *pb.Peer) error {
+	isRegistered := func(node *pb.NodeStatus) bool { return node.Record.Peer.EqualVT(self) && !node.AwaitsRegistration }
+	if err := a.CheckHealth(); err != nil || slices.ContainsFunc(a.ListNodes(), isRegistered) {
+		return err
+	}
+	return errors.New("the controllers have not registered this node; `allstop nodes` says why a router waits")
+}
+
 // MaintainSessions keeps the sessions until ctx ends. No handler runs after it has returned.
 func (a *Agent) MaintainSessions(ctx context.Context) {
 	var group sync.WaitGroup

@@ -322,7 +322,7 @@ func (r *Registry) buildStatusesLocked() []*pb.NodeStatus {
 			record = entry.announced.CloneVT()
 			record.Draining = entry.registered.Draining || record.Router
 		}
-		statuses[index] = &pb.NodeStatus{Record: record, Health: entry.health, Impairment: entry.impairment}
+		statuses[index] = &pb.NodeStatus{Record: record, Health: entry.health, Impairment: entry.impairment, AwaitsRegistration: record != entry.registered}
 	}
 	return statuses
 }
