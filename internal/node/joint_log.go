@@ -16,6 +16,8 @@ type hostedLog struct {
 	imageIndex, backedUpCount uint64
 	// lacksRecords is set once a record of a frozen shard has been left out.
 	lacksRecords bool
+	// mayHaveOldSeal is set if another node may have owned a generation between this one and the present one, and sealed this log for it.
+	mayHaveOldSeal bool
 }
 
 func (l *hostedLog) getBackedUpIndex() uint64 { return l.imageIndex + l.backedUpCount }
@@ -59,12 +61,24 @@ func (h *shardHost) replaceLog(record *pb.Shard) {
 			log.writer.Close()
 		}
 	}
+	lastGeneration := h.configuration.Generation
+	if h.handover != nil {
+		lastGeneration = max(lastGeneration, h.handover.record.Log.Generation)
+	}
+	if active != nil && record.Current.Generation > lastGeneration+1 {
+		active.mayHaveOldSeal = true
+	}
 	h.obsoleteLogs = append(h.obsoleteLogs, h.configuration)
 	h.openLog(record.Current, h.shard.SwitchLog())
 	if h.previousLog = active; active != nil {
 		h.writer = jointWriter{h.log.writer, active.writer}
 		h.applyEffects(h.shard.BeginJointCommits(active.getBackedUpIndex()))
 	}
+}
+
+// isFencedBy reports whether a seal of log shows that a later generation has another owner. Recovery seals the active log, which may be the previous one.
+func (h *shardHost) isFencedBy(log *hostedLog) bool {
+	return log == h.log || log == h.previousLog && !log.mayHaveOldSeal
 }
 
 // closePreviousLog follows the activation of the present log.

@@ -5,6 +5,7 @@ import (
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
 	"allstop/internal/exec/breakpoints"
 	"allstop/internal/language/interpreter"
 	"allstop/internal/node/executor"
@@ -83,6 +84,9 @@ func (h nativeHits) TryWriteMessage(_ context.Context, message *pb.NativeMessage
 	t, b := h.thread, h.thread.build
 	b.Lock()
 	defer b.Unlock()
+	if t.host.handover.isFrozen() {
+		return false
+	}
 	if !h.isCurrent() {
 		return true
 	}
@@ -98,9 +102,22 @@ func (h nativeHits) TryWriteMessage(_ context.Context, message *pb.NativeMessage
 
 // CountPass implements breakpoints.PassHandler, as threadRun.CountHit does for Starlark.
 func (h nativeHits) CountPass(ctx context.Context, breakpointID uint32) bool {
-	t, answer := h.thread, make(chan bool, 1)
+	answer := make(chan bool, 1)
+	for !h.tryRequestCount(breakpointID, answer) && wakeup.SleepFor(ctx, commandPollInterval) {
+	}
+	select {
+	case isSatisfied := <-answer:
+		return isSatisfied
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// tryRequestCount returns false, without an effect, while the shard is frozen and so cannot log the pass.
+func (h nativeHits) tryRequestCount(breakpointID uint32, answer chan<- bool) (isDone bool) {
+	t := h.thread
 	t.build.runLocked(func() {
-		if !h.isCurrent() {
+		if isDone = !t.host.handover.isFrozen(); !isDone || !h.isCurrent() {
 			return
 		}
 		pass := &pb.BreakpointPass{BreakpointId: breakpointID, SiteCount: t.interpreter.GetSiteCount(), Ordinal: t.host.shard.GetPassCount(breakpointID) + 1}
@@ -113,10 +130,5 @@ func (h nativeHits) CountPass(ctx context.Context, breakpointID uint32) bool {
 			answer <- pass.IsSatisfied
 		})
 	})
-	select {
-	case isSatisfied := <-answer:
-		return isSatisfied
-	case <-ctx.Done():
-		return false
-	}
+	return isDone
 }

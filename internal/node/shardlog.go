@@ -68,7 +68,14 @@ func (h *shardHost) openLog(configuration *pb.LogConfiguration, image []byte) {
 		OnReady:  func() { runIfCurrent(func() { h.isReady = true; h.reportLogState() }) },
 		OnCommit: func(count uint64) { h.runLocked(func() { h.handleLogCommit(log, count) }) },
 		// The coordinator may be unable to tell this node that the shard has moved.
-		OnFence: func() { runIfCurrent(func() { h.set.releaseShard(h); h.set.notifyCommit() }) },
+		OnFence: func() {
+			h.runLocked(func() {
+				if h.isFencedBy(log) {
+					h.set.releaseShard(h)
+					h.set.notifyCommit()
+				}
+			})
+		},
 	})
 	h.log, h.writer = log, log.writer
 }

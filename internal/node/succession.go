@@ -25,6 +25,9 @@ const (
 	maxFreezeRetryDelay = 250 * time.Millisecond
 )
 
+// successionTimeout is how long a successor may fail to get the frozen state, or to start its log, before it tells the coordinator.
+const successionTimeout = 15 * time.Second
+
 // directivePosition orders the directives of all terms.
 type directivePosition struct {
 	term     ids.Term
@@ -73,7 +76,11 @@ func (h *shardHost) fetchFrozenState(source *pb.LogConfiguration) {
 	s := h.set
 	request := &pb.FreezeShardRequest{Build: s.build, Shard: uint32(h.id), Generation: h.configuration.Generation}
 	frozen, err := requestFreeze(h.ctx, s.peers, source.Owner.Name, request)
-	for delay := minFreezeRetryDelay; err != nil; delay = min(2*delay, maxFreezeRetryDelay) {
+	for delay, reportTime := minFreezeRetryDelay, time.Now().Add(successionTimeout); err != nil; delay = min(2*delay, maxFreezeRetryDelay) {
+		if time.Now().After(reportTime) {
+			h.reportOverdueSuccession(fmt.Sprintf("cannot get the threads of %s: %v", source.Owner.Name, err))
+			reportTime = time.Now().Add(successionTimeout)
+		}
 		if slog.Debug("cannot freeze a shard", "build", s.build, "shard", h.id, "error", err); !wakeup.SleepFor(h.ctx, delay) {
 			return
 		}
@@ -89,6 +96,18 @@ func (h *shardHost) fetchFrozenState(source *pb.LogConfiguration) {
 		frozen.Image, h.inherited = nil, frozen
 		h.adoptState(restored, source)
 	})
+	for wakeup.SleepFor(h.ctx, successionTimeout) && h.reportOverdueSuccession("has too few backups that take the threads of "+string(source.Owner.Name)) {
+	}
+}
+
+// reportOverdueSuccession is called without the lock. It returns false, and sends nothing, once the standby has been ready.
+func (h *shardHost) reportOverdueSuccession(problem string) (isOverdue bool) {
+	h.runLocked(func() {
+		if isOverdue = !h.isReady && h.set.standbys[h.id] == h; isOverdue {
+			h.sendEvents(&pb.ShardEvents{RecoveryError: string(h.set.self.Name) + " " + problem})
+		}
+	})
+	return isOverdue
 }
 
 func requestFreeze(ctx context.Context, peers *transport.Peers, owner ids.Node, request *pb.FreezeShardRequest) (*pb.FrozenShard, error) {

@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -67,4 +69,33 @@ func TestDrainOfALeavingNodeIsAudited(t *testing.T) {
 	e2e.CreateFile(t, p.releasePath)
 	harness.LeavePool(node)
 	p.Client.WaitForBuild(build)
+}
+
+func TestLogOutlastsItsBackupsWhileNoNodeHasItsLabels(t *testing.T) {
+	t.Parallel()
+	pool := harness.StartPool(t, nil, [][]string{{"--label", "os=macos"}, nil, nil, nil})
+	p := handoverPool{pool, t, filepath.Join(harness.CreateSearchableDirectory(t), "release")}
+	build := p.submitProgram(`
+def work():
+    stamp = get_time_ms()
+    print("started")
+    while run_command(["test", "-e", get_param("release")], check = False).exit_code:
+        sleep_ms(50)
+    return stamp <= get_time_ms()
+def main():
+    return join_thread(spawn_thread(work, name = "work", labels = {"os": "macos"}))
+`)
+	p.Client.WaitForLog(build, "started")
+	labeled, backups := p.Nodes[0], slices.Clone(p.Nodes[1:])
+	labeled.KillProcess()
+	for range backups {
+		p.AddNode()
+	}
+	harness.WaitUntil(t, "ps says why the build waits", func() bool {
+		return strings.Contains(p.Client.RunAllstop("ps").RequireSuccess(t), "waiting for a live node with the labels")
+	})
+	harness.LeavePool(backups...)
+	labeled.StartProcess()
+	p.requireResult(build, "true")
+	require.Equal(t, 1, strings.Count(p.Client.RunAllstop("logs", build).RequireSuccess(t), "started"))
 }

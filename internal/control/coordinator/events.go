@@ -193,7 +193,7 @@ func (c *Coordinator) isCurrent(node ids.Node, events *pb.ShardEvents) bool {
 		return false
 	}
 	current := c.shards[events.Shard].Current
-	if log := c.shards[events.Shard].Handover.GetLog(); events.Ready && log.GetGeneration() == events.Generation {
+	if log := c.shards[events.Shard].Handover.GetLog(); (events.Ready || events.RecoveryError != "") && log.GetGeneration() == events.Generation {
 		current = log
 	}
 	return current.GetGeneration() == events.Generation && current.GetOwner().GetName() == node

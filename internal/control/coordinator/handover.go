@@ -15,8 +15,15 @@ import (
 // The owner stays frozen until it sees a record without that successor's generation. Any such record precludes the second write.
 
 // beginHandover is the entry point for every reason to leave a live node. It replaces any handover of record.
-// It returns false, and changes nothing, if a log can have no backup.
+// It returns false, and changes nothing, if a log can have no backup or the last handover has just timed out.
 func (p *plan) beginHandover(record *pb.Shard, successor *pb.NodeStatus, awaitsCommands bool) bool {
+	if p.isBeforeStart && record.Handover == nil {
+		// No thread has run, so a recovery loses nothing. A successor would wait for a directive.
+		return p.reassignShard(record, successor)
+	}
+	if p.isHandoverDeferred(record) {
+		return false
+	}
 	current, backups := record.Current, p.nodes.chooseBackups(successor, nil)
 	if record.Handover != nil {
 		current = p.replaceOwnerLog(record)
@@ -78,35 +85,48 @@ func (p *plan) drainShard(record *pb.Shard, owner *pb.NodeStatus) bool {
 	if successor == nil || successor.Impairment != nil {
 		successor = p.chooseReplacement(record)
 	}
-	return successor != nil && p.beginHandover(record, successor, canFinishCommands(owner))
+	return successor != nil && p.canSucceed(record, owner, successor) && p.beginHandover(record, successor, canFinishCommands(owner))
+}
+
+// canSucceed is false if successor cannot run the threads of record, while owner can and stays.
+func (p *plan) canSucceed(record *pb.Shard, owner, successor *pb.NodeStatus) bool {
+	return isUsable(successor) &&
+		(canFinishCommands(successor) || !canFinishCommands(owner) || owner.Record.Departure != pb.Departure_DEPARTURE_UNSPECIFIED || p.emptyShards[record.Id])
 }
 
 // advanceHandover completes, redirects or abandons the handover of a shard whose owner is alive.
 func (p *plan) advanceHandover(record *pb.Shard, owner *pb.NodeStatus, readyGeneration uint32) {
 	handover := record.Handover
 	log, successor := handover.Log, p.nodes.findStatus(handover.Log.Owner)
-	isUnusable := func(peer *pb.Peer) bool { return !isUsable(p.nodes.findStatus(peer)) }
+	canSucceed := p.canSucceed(record, owner, successor)
 	switch {
-	case isUsable(successor) && readyGeneration == log.Generation && hasReadQuorum(log.Backups, p.nodes.isSilent):
+	case canSucceed && readyGeneration == log.Generation && hasReadQuorum(log.Backups, p.nodes.isSilent):
 		// An unpublished stop may depend on a hit that only the owner has, such as the end of a stepping thread.
 		if !p.isStopping {
 			p.completeHandover(record, owner, successor)
 		}
-	case handover.AwaitsCommands && !owner.Record.Draining:
+	case handover.AwaitsCommands && !owner.Record.Draining, p.hasHandoverTimedOut(record):
 		p.abandonHandover(record)
-	case !isUsable(successor):
+	case !canSucceed:
 		if !owner.Record.Draining || !p.drainShard(record, owner) {
 			p.abandonHandover(record)
 		}
-	case slices.ContainsFunc(log.Backups, isUnusable) || handover.AwaitsCommands && !canFinishCommands(owner):
+	case p.needsOtherBackups(successor, log.Backups) || handover.AwaitsCommands && !canFinishCommands(owner):
 		if !p.beginHandover(record, successor, handover.AwaitsCommands && canFinishCommands(owner)) {
 			p.abandonHandover(record)
 		}
 	}
 }
 
+// needsOtherBackups reports whether the log of successor would lose one of backups as soon as that node owned the shard.
+func (p *plan) needsOtherBackups(successor *pb.NodeStatus, backups []*pb.Peer) bool {
+	chosen := p.nodes.chooseBackups(successor, backups)
+	return slices.ContainsFunc(backups, func(peer *pb.Peer) bool { return !slices.ContainsFunc(chosen, peer.EqualVT) })
+}
+
 func (p *plan) completeHandover(record *pb.Shard, owner, successor *pb.NodeStatus) {
 	changed := p.setLogs(record, record.Handover.Log, record.Handover.Log, nil)
+	delete(p.handoverTimeouts, ids.Shard(record.Id))
 	if successor.Record.Slots < owner.Record.Slots || successor.Record.MemoryMib < owner.Record.MemoryMib {
 		changed.LargerPredecessor = owner.Record.Peer
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 )
 
@@ -71,4 +72,78 @@ func TestDrainPrefersASuccessorOfTheOwnersSize(t *testing.T) {
 	owner.Record.Slots, large.Record.Slots, owner.Record.Draining = 8, 8, true
 	pool.repairShards(false)
 	require.Same(t, large.Record.Peer, pool.shards[0].Handover.Log.Owner)
+}
+
+func TestHandoverReplacesABackupWithAFullDisk(t *testing.T) {
+	pool, _, successor := startHandover(t)
+	pool.findNode(successor.Backups[0]).Impairment = diskImpairment
+	pool.repairShards(false)
+	require.NotContains(t, pool.shards[0].Handover.Log.Backups, successor.Backups[0])
+}
+
+func TestDrainMovesNoThreadToAFullDisk(t *testing.T) {
+	for _, hasBegun := range []bool{false, true} {
+		pool := newTestPool(4, 1)
+		for _, node := range pool.nodes[:2] {
+			node.Record.Labels = map[string]string{"os": "windows"}
+		}
+		pool.placeThreads(pool.nodes[0].Record.Labels, 1)
+		owner, other := pool.nodes[0], pool.nodes[1]
+		if pool.shards[0].Current.Owner != owner.Record.Peer {
+			owner, other = other, owner
+		}
+		if owner.Record.Draining = true; hasBegun {
+			pool.repairShards(false)
+		}
+		other.Impairment = diskImpairment
+		for range 3 {
+			pool.reportReady()
+			pool.repairShards(false)
+		}
+		require.Same(t, owner.Record.Peer, pool.shards[0].Current.Owner)
+
+		other.Impairment = nil
+		for range 3 {
+			pool.repairShards(false)
+			pool.reportReady()
+		}
+		require.Same(t, other.Record.Peer, pool.shards[0].Current.Owner)
+	}
+}
+
+func TestOverdueHandoverIsAbandonedAndGetsLongerNextTime(t *testing.T) {
+	pool, first, _ := startHandover(t)
+	reportOverdue := func() *plan {
+		plan := pool.planner.newPlan(pool.shards, pool.nodes)
+		plan.recoveryErrors = map[ids.Shard]recoveryError{0: {pool.shards[0].Handover.Log.Generation, "no backup answers"}}
+		plan.repairShards(pool.ready, false, pool.now)
+		pool.shards = plan.shards
+		return plan
+	}
+	reportOverdue()
+	for range 3 {
+		require.Nil(t, pool.shards[0].Handover)
+		pool.reportReady()
+		pool.repairShards(false)
+	}
+	require.Same(t, first.Owner, pool.shards[0].Active.Owner)
+
+	pool.now = pool.now.Add(handoverRetryDelay)
+	pool.repairShards(false)
+	require.Equal(t, "waiting for a handover: no backup answers", reportOverdue().waitingReason)
+	pool.now = pool.now.Add(handoverRetryDelay)
+	reportOverdue()
+	require.Nil(t, pool.shards[0].Handover)
+}
+
+func TestShardMovesWithoutAHandoverBeforeTheStart(t *testing.T) {
+	pool := newTestPool(4, 1)
+	pool.placeThreads(nil, 1)
+	owner := pool.shards[0].Current.Owner
+	pool.findNode(owner).Record.Draining = true
+	plan := pool.planner.newPlan(pool.shards, pool.nodes)
+	plan.isBeforeStart = true
+	plan.repairShards(pool.ready, false, pool.now)
+	require.Nil(t, plan.shards[0].Handover)
+	require.NotEqual(t, owner.Name, plan.shards[0].Current.Owner.Name)
 }

@@ -28,6 +28,8 @@ type planner struct {
 	// evictedThreads holds the threads that each shard had when it was last on a full disk.
 	evictedThreads map[ids.Shard]map[uint32]bool
 	isolation      isolationTracker
+	// handoverTimeouts holds the shards whose successors have reported that they make no progress.
+	handoverTimeouts map[ids.Shard]handoverTimeout
 }
 
 // plan is one round's change to the shard table.
@@ -45,7 +47,11 @@ type plan struct {
 	emptyShards map[uint32]bool
 	// isStopping is set while a stop collects its reports.
 	isStopping bool
-	// recoveryErrors holds, by shard, the last failure of an owner to recover it.
+	// isBeforeStart is set while the build waits for its debugger, and its nodes have no directive.
+	isBeforeStart bool
+	// now is the argument of repairShards.
+	now time.Time
+	// recoveryErrors holds, by shard, the last failure of an owner to recover it, or of a successor to take it over.
 	recoveryErrors map[ids.Shard]recoveryError
 	// hasBetterController is the result of Pool.HasBetterController.
 	hasBetterController bool
@@ -65,6 +71,7 @@ func newPlanner(maxNodeCount int) *planner {
 	return &planner{
 		maxNodeCount: maxNodeCount, cursors: map[string]int{}, unrecoverableTimes: map[ids.Shard]time.Time{},
 		evictionCounts: map[evictionKey]int{}, evictedThreads: map[ids.Shard]map[uint32]bool{}, requirements: map[ids.Shard]requirement{},
+		handoverTimeouts: map[ids.Shard]handoverTimeout{},
 	}
 }
 
@@ -117,7 +124,8 @@ func (p *plan) reassignShard(record *pb.Shard, owner *pb.NodeStatus) bool {
 		return true
 	}
 	current := &pb.LogConfiguration{Generation: getNextGeneration(record), Owner: owner.Record.Peer, Backups: backups}
-	current.FollowsCrash = record.Active != nil && p.nodes.isDead(record.Active.Owner)
+	current.IsCopy = present != nil && record.Current.IsCopy
+	current.FollowsCrash = record.Active != nil && p.nodes.isDead(record.Active.Owner) && !current.IsCopy
 	// The first generation starts from nothing, so it is active at once.
 	p.setLogs(record, current, cmp.Or(record.Active, current), renewHandover(record, current))
 	if present == nil {
@@ -129,7 +137,7 @@ func (p *plan) reassignShard(record *pb.Shard, owner *pb.NodeStatus) bool {
 // repairShards activates the generations that are ready, moves shards off dead, draining and impaired nodes,
 // and replaces failed backups. Only a drain moves a shard of a stopped build, since a move ends its frozen commands.
 func (p *plan) repairShards(readyGenerations map[ids.Shard]uint32, isStopped bool, now time.Time) {
-	if p.waitsForController(now) {
+	if p.now = now; p.waitsForController(now) {
 		return
 	}
 	for _, record := range p.shards[findMainShard(p.shards):] {
@@ -138,7 +146,9 @@ func (p *plan) repairShards(readyGenerations map[ids.Shard]uint32, isStopped boo
 			continue
 		}
 		if p.nodes.isDead(current.GetOwner()) {
-			p.reassignShard(record, cmp.Or(p.chooseReplacement(record), p.findDrainingBackup(record)))
+			if !p.reassignShard(record, cmp.Or(p.chooseReplacement(record), p.findDrainingBackup(record))) {
+				p.repairOwnerlessLog(record)
+			}
 			continue
 		}
 		owner := p.nodes.findStatus(current.Owner)
@@ -165,7 +175,12 @@ func (p *plan) repairShards(readyGenerations map[ids.Shard]uint32, isStopped boo
 
 func (p *plan) activateIfReady(record *pb.Shard, readyGeneration uint32) {
 	current := record.Current
-	if current.GetGeneration() != record.Active.GetGeneration() && readyGeneration == current.Generation && hasReadQuorum(current.Backups, p.nodes.isDead) {
+	if current.GetGeneration() == record.Active.GetGeneration() || readyGeneration != current.Generation || !hasReadQuorum(current.Backups, p.nodes.isDead) {
+		return
+	}
+	if current.IsCopy {
+		p.activateCopy(record)
+	} else {
 		p.setLogs(record, current, current, record.Handover)
 	}
 }

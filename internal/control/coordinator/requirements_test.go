@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/base/pb"
-	"allstop/test/harness/knownbug"
 )
 
 // newLabeledPool returns a pool whose one shard needs the labels that only its owner has, and that shard's backups.
@@ -62,5 +61,11 @@ func TestLogIsRepairedWhileAllNodesWithItsLabelsAreDown(t *testing.T) {
 	pool, owner, backups := newLabeledPool(t)
 	require.Empty(t, pool.killAndRepair(owner))
 	require.Empty(t, pool.killAndRepair(backups[0]))
-	knownbug.ExpectFailure(t, "groups-2", "", pool.killAndRepair(backups[1]))
+	require.Empty(t, pool.killAndRepair(backups[1]))
+	require.Equal(t, owner.Record.Peer.Name, pool.shards[0].Active.Owner.Name)
+	require.Contains(t, pool.repairShards(false).waitingReason, "waiting for a live node with the labels")
+
+	owner.Health = healthAlive
+	require.Empty(t, pool.killAndRepair())
+	require.Same(t, owner.Record.Peer, pool.shards[0].Active.Owner)
 }

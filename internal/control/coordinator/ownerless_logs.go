@@ -1,0 +1,33 @@
+package coordinator
+
+import (
+	"slices"
+
+	"allstop/internal/base/pb"
+)
+
+// A shard has no owner while all nodes with its labels are down, and only an owner can replace a backup. Any other node therefore recovers
+// such a log and copies it to new backups. That generation becomes active under a dead owner, so the node runs no thread, and they stay lost.
+
+// repairOwnerlessLog begins such a copy if the active log of record has lost a backup, or could have more.
+func (p *plan) repairOwnerlessLog(record *pb.Shard) {
+	if record.Active == nil {
+		return
+	}
+	copier := p.chooseOwner(nil)
+	if copier == nil {
+		return
+	}
+	backups := p.nodes.chooseBackups(copier, nil)
+	isLost := func(peer *pb.Peer) bool { return p.nodes.isDead(peer) || p.nodes.findStatus(peer).Record.Draining }
+	if len(backups) > 0 && (slices.ContainsFunc(record.Active.Backups, isLost) || min(len(backups), backupCount) > len(record.Active.Backups)) {
+		p.setLogs(record, &pb.LogConfiguration{Generation: getNextGeneration(record), Owner: copier.Record.Peer, Backups: backups, IsCopy: true}, record.Active, nil)
+	}
+}
+
+// activateCopy keeps the name of the last owner, which a stop shows. No incarnation is 0, so that node recovers the log like any other if it returns.
+func (p *plan) activateCopy(record *pb.Shard) {
+	lastOwner := &pb.Peer{Name: record.Active.Owner.Name, Address: record.Active.Owner.Address}
+	log := &pb.LogConfiguration{Generation: record.Current.Generation, Owner: lastOwner, Backups: record.Current.Backups}
+	p.setLogs(record, log, log, nil)
+}
