@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"allstop/internal/base/pb"
 	"allstop/internal/node/scheduler"
@@ -48,6 +49,10 @@ func (t *threadRun) takePlacement(selector map[string]string) (*pb.ThreadImage, 
 	if l == nil {
 		l = &lease{nextSize: firstLeaseSize}
 		b.leases[key] = l
+	}
+	if len(selector) > 0 && l.unused != nil && !slices.ContainsFunc(b.node.agent.ListNodes(), func(node *pb.NodeStatus) bool { return shard.MatchNode(node.Record, selector) }) {
+		// The last such node has been removed since the lease, so the coordinator decides again whether the thread waits or fails.
+		l.unused.Shards, l.nextSize = nil, firstLeaseSize
 	}
 	earlierAnswer := l.unused
 	err := t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{waiters: &l.waiters, isMet: func() bool {

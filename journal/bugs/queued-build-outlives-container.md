@@ -8,7 +8,7 @@ Tier 2. Status: fixed
 
 **Cause.** Only a coordinator followed the client's connection, and it took one that it had never seen for silent.
 
-**Fix.** The controller of a queued build follows it, cancels the build at the same timeouts, and passes what it knows to the coordinator.
+**Fix.** The controller of a queued build follows it, also that of a client agent, cancels the build at the same timeouts, and passes what it knows to the coordinator.
 
 **Test.** `TestQueuedBuildEndsWithItsClient` (internal/control/controller).
 

@@ -206,11 +206,14 @@ func TestCommandThatOutlastsTheLeaveTimeoutStartsAgain(t *testing.T) {
 
 func TestUndoneDrainKeepsTheThreadsAndTheirCommands(t *testing.T) {
 	p := startHandoverPool(t, 3)
-	build, node := p.submitWaitingCommand()
+	build := p.submitProgram(strings.Replace(waitingCommandProgram, ".exit_code", ".exit_code or sleep_ms(1000) or get_node().name", 1))
+	e2e.WaitForFile(t, p.releasePath+".runs")
+	node := p.findNode(p.Client.PauseBuild(build), "main")
+	p.Client.RunAllstop("resume", build).RequireSuccess(t)
 	p.Client.RunAllstop("drain", node.Name, "--detach").RequireSuccess(t)
 	p.waitForHandoverPlan()
 	p.Client.RunAllstop("drain", node.Name, "--undo").RequireSuccess(t)
-	p.requireResult(build, "0")
+	p.requireResult(build, `"`+node.Name+`"`)
 	require.Equal(t, 1, p.countRuns())
 }
 
@@ -291,38 +294,75 @@ func TestStepsAndHitsContinueAcrossHandovers(t *testing.T) {
 }
 
 // The command of main keeps the handover open. The simulation and the fault suite also crash nodes in its shorter steps.
-func TestCrashInTheMiddleOfAHandover(t *testing.T) {
-	const source = `
-def double():
-    return 2 * receive_message()
+// ringBesideCommandProgram passes numbers round a ring while main runs a command, which keeps the handover of its shard open.
+const ringBesideCommandProgram = `
+def relay(index, successor):
+    expected = index
+    while True:
+        value = receive_message()
+        if value == None:
+            send_message(successor, None)
+            return 1
+        if value != expected:
+            fail("got", value, "expected", expected)
+        expected += 20
+        send_message(successor, value + 1)
+def drive_ring():
+    threads = []
+    for index in reversed(range(20)):
+        threads.insert(0, spawn_thread(relay, index, threads[0] if threads else get_current_thread()))
+    value, is_released = 0, False
+    while not is_released:
+        send_message(threads[0], value)
+        value = receive_message()
+        if value == "released":
+            value, is_released = receive_message(), True
+        print("value", value)
+        sleep_ms(10)
+    send_message(threads[0], None)
+    return len([join_thread(thread) for thread in threads])
 def main():
-    threads = [spawn_thread(double) for _ in range(10)]
+    driver = spawn_thread(drive_ring)
     run_command(["sh", "-c", 'echo run >> "$0.runs"; until [ -e "$0" ]; do sleep 0.05; done', get_param("release")])
-    for index, thread in enumerate(threads):
-        send_message(thread, index)
-    return [join_thread(thread) for thread in threads][-3:]
+    send_message(driver, "released")
+    return join_thread(driver)
 `
+
+// crashInHandover checks the result of the build, and reports whether the handover was still open when victim was killed.
+func crashInHandover(t *testing.T, victim string, isPaused bool) (wasOpen bool) {
+	pool := harness.StartPool(t, nil, slices.Repeat([][]string{{"--leave-timeout", "10m"}}, 5))
+	p := handoverPool{pool, t, filepath.Join(harness.CreateSearchableDirectory(t), "release")}
+	build := p.submitProgram(ringBesideCommandProgram)
+	e2e.WaitForFile(t, p.releasePath+".runs")
+	p.Client.WaitForLog(build, "value 60")
+	owner, coordinator := p.findNode(p.Client.PauseBuild(build), "main"), p.GetCoordinator(build)
+	if !isPaused {
+		p.Client.RunAllstop("resume", build).RequireSuccess(t)
+	}
+	owner.BeginDeparture()
+	successor := p.waitForHandoverPlan()
+	map[string]*harness.Daemon{"owner": owner, "successor": successor, "coordinator": coordinator}[victim].KillProcess()
+	wasOpen = !regexp.MustCompile(`"received a shard".*"shard":0,`).MatchString(successor.ReadLog())
+	if e2e.CreateFile(t, p.releasePath); victim != "owner" {
+		harness.LeavePool(owner)
+	}
+	if isPaused {
+		p.Client.RunAllstop("resume", build).RequireSuccess(t)
+	}
+	p.requireResult(build, "20")
+	return wasOpen
+}
+
+func TestCrashInTheMiddleOfAHandover(t *testing.T) {
 	for _, victim := range []string{"owner", "successor", "coordinator"} {
 		for _, isPaused := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, paused %v", victim, isPaused), func(t *testing.T) {
 				harness.SkipUnlessLong(t)
-				p := startHandoverPool(t, 5, "--leave-timeout", "10m")
-				build := p.submitProgram(source)
-				e2e.WaitForFile(t, p.releasePath+".runs")
-				owner, coordinator := p.findNode(p.Client.PauseBuild(build), "main"), p.GetCoordinator(build)
-				if !isPaused {
-					p.Client.RunAllstop("resume", build).RequireSuccess(t)
+				t.Parallel()
+				// A stop keeps the handover open for only 2 s, which a slow host can miss. Each attempt must give the right result.
+				for attempt := 1; !crashInHandover(t, victim, isPaused); attempt++ {
+					require.Less(t, attempt, 5, "each handover had ended before the crash")
 				}
-				owner.BeginDeparture()
-				successor := p.waitForHandoverPlan()
-				map[string]*harness.Daemon{"owner": owner, "successor": successor, "coordinator": coordinator}[victim].KillProcess()
-				if e2e.CreateFile(t, p.releasePath); victim != "owner" {
-					harness.LeavePool(owner)
-				}
-				if isPaused {
-					p.Client.RunAllstop("resume", build).RequireSuccess(t)
-				}
-				p.requireResult(build, "[14, 16, 18]")
 			})
 		}
 	}

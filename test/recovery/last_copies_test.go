@@ -99,3 +99,27 @@ def main():
 	p.requireResult(build, "true")
 	require.Equal(t, 1, strings.Count(p.Client.RunAllstop("logs", build).RequireSuccess(t), "started"))
 }
+
+func TestSpawnFailsOnceTheLastNodeWithItsLabelsIsRemoved(t *testing.T) {
+	t.Parallel()
+	pool := harness.StartPool(t, nil, [][]string{{"--label", "os=macos"}, nil, nil})
+	p := handoverPool{pool, t, filepath.Join(harness.CreateSearchableDirectory(t), "release")}
+	build := p.submitProgram(`
+def work():
+    pass
+def main():
+    join_thread(spawn_thread(work, labels = {"os": "macos"}))
+    print("joined")
+    while run_command(["test", "-e", get_param("release")], check = False).exit_code:
+        sleep_ms(50)
+    join_thread(spawn_thread(work, labels = {"os": "macos"}))
+`)
+	p.Client.WaitForLog(build, "joined")
+	harness.LeavePool(p.Nodes[0])
+	harness.WaitUntil(t, "the node is removed", func() bool { return p.Client.RunAllstop("nodes", "remove", p.Nodes[0].Name).ExitCode == 0 })
+	// A node that joins later is healthy only once the controllers have published a view without the removed one.
+	p.AddNode()
+	p.WaitUntilHealthy()
+	e2e.CreateFile(t, p.releasePath)
+	require.Contains(t, p.Client.WaitForBuild(build).Error, "no node has the labels")
+}

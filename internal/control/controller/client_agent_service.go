@@ -28,13 +28,22 @@ func (s *clientAgentService) JoinBuild(stream grpc.BidiStreamingServer[pb.Client
 		return err
 	}
 	hello := first.Hello
-	access, err := s.controller.routeAdmittedBuild(stream.Context(), hello.GetBuild())
+	access, err := s.controller.routeBuild(stream.Context(), hello.GetBuild())
 	if err != nil {
 		return err
 	}
 	record, digest := access.record, sha256.Sum256(hello.GetKey())
 	if access.user.Name != record.Owner || subtle.ConstantTimeCompare(digest[:], record.Options.GetClientKeyDigest()) != 1 {
 		return status.Errorf(codes.PermissionDenied, "only the process that submitted build b-%d can be its client agent", record.Id)
+	}
+	if record.Queued {
+		if hello.GetIsControl() {
+			defer s.controller.trackQueuedClient(stream.Context(), record)()
+		}
+		if access, err = s.controller.routeAdmittedBuild(stream.Context(), record.Id); err != nil {
+			return err
+		}
+		record = access.record
 	}
 	if coordinator.IsClientLoss(record.End) {
 		// The client may then finish its work alone, as if it had stayed cut off.
@@ -48,11 +57,14 @@ func (s *clientAgentService) JoinBuild(stream grpc.BidiStreamingServer[pb.Client
 }
 
 func (s *clientAgentService) ReportSuspension(ctx context.Context, request *pb.BuildRequest) (*pb.Empty, error) {
-	access, err := s.controller.routeAdmittedBuild(ctx, request.Build)
+	access, err := s.controller.routeBuild(ctx, request.Build)
 	if err != nil {
 		return nil, err
 	} else if access.record.End != nil {
 		return nil, status.Errorf(codes.FailedPrecondition, "build b-%d has ended", access.record.Id)
+	} else if access.record.Queued {
+		s.controller.recordQueuedSuspension(access)
+		return &pb.Empty{}, nil
 	}
 	access.coordinator.RecordSuspension(access.user.Name)
 	return &pb.Empty{}, nil

@@ -55,6 +55,13 @@ func (c *controller) trackQueuedClient(ctx context.Context, record *pb.BuildReco
 	return func() { recordConnectionEnd(transport.GetCallerSilence(ctx), time.Now()) }
 }
 
+// recordQueuedSuspension is Coordinator.RecordSuspension for a queued build.
+func (c *controller) recordQueuedSuspension(access buildAccess) {
+	if tracker := c.queuedClients.getTracker(access.record, c.config.MaxClientSilence); tracker != nil && access.user.Name == access.record.Owner {
+		tracker.RecordSuspension(time.Now())
+	}
+}
+
 // planClientAbsences cancels the queued builds whose clients have been absent for too long, and saves the absences of the others.
 func (c *controller) planClientAbsences() (commands []*pb.PoolCommand) {
 	c.queuedClients.deleteTrackers(func(key buildTerm) bool {
