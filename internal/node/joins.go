@@ -41,10 +41,11 @@ func (t *threadRun) waitForAny(set *shard.WaitSet) (*pb.ThreadRef, error) {
 // endSearch finds the first ended member of set, for one call. A shard that has never had an owner answers no watch.
 // The node's shard table may be outdated, so the coordinator confirms that state after the end of a member is known.
 type endSearch struct {
-	thread      *thread
-	set         *shard.WaitSet
-	first       *pb.ThreadRef
-	isRequested bool
+	thread *thread
+	set    *shard.WaitSet
+	first  *pb.ThreadRef
+	// queriedShards are those of the unanswered members that may have been unplaced when the coordinator was last asked.
+	queriedShards []ids.Shard
 	// unplacedShards is the coordinator's answer.
 	unplacedShards []uint32
 }
@@ -53,16 +54,27 @@ type endSearch struct {
 func (s *endSearch) hasEnded() bool {
 	b := s.thread.build
 	s.first = s.set.FindFirstEnded(func(id ids.Shard) bool { return slices.Contains(s.unplacedShards, uint32(id)) })
-	mayBeUnplaced := func(id ids.Shard) bool { return b.shards.table[id].GetActive().GetGeneration() == 0 }
-	if s.first == nil && !s.isRequested && s.set.FindFirstEnded(mayBeUnplaced) != nil {
-		s.isRequested = true
+	if s.first != nil {
+		return true
+	}
+	var candidates []ids.Shard
+	mayBeUnplaced := func(id ids.Shard) bool {
+		isUnplaced := b.shards.table[id].GetActive().GetGeneration() == 0
+		if isUnplaced && !slices.Contains(s.queriedShards, id) && !slices.Contains(candidates, id) {
+			candidates = append(candidates, id)
+		}
+		return isUnplaced
+	}
+	// A thread can move to a shard that is newer than the last answer.
+	if s.set.FindFirstEnded(mayBeUnplaced) != nil && len(candidates) > 0 {
+		s.queriedShards = append(s.queriedShards, candidates...)
 		query := &pb.LeaseRequest{ListsUnplacedShards: true}
 		b.link.sendRequest(&pb.NodeFrame{Kind: &pb.NodeFrame_LeaseRequest{LeaseRequest: query}}, &query.Id, func(frame *pb.ControllerFrame) {
 			s.unplacedShards = frame.GetLease().Shards
 			s.thread.wakeIfRunnable()
 		})
 	}
-	return s.first != nil
+	return false
 }
 
 // waitToJoin waits for the result that request asks for, and puts it into call.

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
 )
@@ -53,4 +55,33 @@ def main():
 	waitForLines("tested")
 	e2e.CreateFile(t, path)
 	e2e.RequireResult(t, `12`, pool.Client.WaitForBuild(build))
+}
+
+func TestWaitAnyIgnoresAThreadThatMovesToANodeThatIsDown(t *testing.T) {
+	t.Parallel()
+	pool := harness.StartPool(t, nil, [][]string{{"--label", "id=0"}, {"--label", "id=1"}, nil})
+	relocationPool{Pool: pool}.addWorker(16).KillProcess()
+	harness.WaitUntil(t, "the large node is dead", func() bool { return strings.Contains(pool.Client.RunAllstop("nodes").RequireSuccess(t), "dead") })
+	release := filepath.Join(harness.CreateSearchableDirectory(t), "release")
+	build := pool.Client.SubmitProgram(`
+def link():
+    run_command(["true"], cpus = 16)
+def finish():
+    return "finished"
+def select_first(threads):
+    print("selected", join_thread(wait_any_thread(threads)))
+def main():
+    threads = [spawn_thread(link), spawn_thread(finish)]
+    while run_command(["test", "-e", get_param("release")], check = False).exit_code:
+        sleep_ms(50)
+    for id in ["0", "1"]:
+        join_thread(spawn_thread(select_first, threads, labels = {"id": id}))
+    print("both have selected")
+`, "release="+release)
+	harness.WaitUntil(t, "the thread has moved", func() bool {
+		return strings.Contains(pool.Client.RunAllstop("ps").RequireSuccess(t), "waiting for a live node")
+	})
+	e2e.CreateFile(t, release)
+	pool.Client.WaitForLog(build, "both have selected")
+	require.Equal(t, 2, strings.Count(pool.Client.RunAllstop("logs", build).RequireSuccess(t), "selected finished"))
 }

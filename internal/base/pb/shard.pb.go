@@ -374,6 +374,7 @@ type Envelope struct {
 	//	*Envelope_Cancel
 	//	*Envelope_Credit
 	//	*Envelope_WatchConfirmation
+	//	*Envelope_ForwardedWatch
 	Kind          isEnvelope_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -486,6 +487,15 @@ func (x *Envelope) GetWatchConfirmation() uint32 {
 	return 0
 }
 
+func (x *Envelope) GetForwardedWatch() *ThreadRef {
+	if x != nil {
+		if x, ok := x.Kind.(*Envelope_ForwardedWatch); ok {
+			return x.ForwardedWatch
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Kind interface {
 	isEnvelope_Kind()
 }
@@ -521,6 +531,11 @@ type Envelope_WatchConfirmation struct {
 	WatchConfirmation uint32 `protobuf:"varint,8,opt,name=watch_confirmation,json=watchConfirmation,oneof"`
 }
 
+type Envelope_ForwardedWatch struct {
+	// The watch for this thread has followed it to this shard.
+	ForwardedWatch *ThreadRef `protobuf:"bytes,9,opt,name=forwarded_watch,json=forwardedWatch,oneof"`
+}
+
 func (*Envelope_Message) isEnvelope_Kind() {}
 
 func (*Envelope_Spawn) isEnvelope_Kind() {}
@@ -534,6 +549,8 @@ func (*Envelope_Cancel) isEnvelope_Kind() {}
 func (*Envelope_Credit) isEnvelope_Kind() {}
 
 func (*Envelope_WatchConfirmation) isEnvelope_Kind() {}
+
+func (*Envelope_ForwardedWatch) isEnvelope_Kind() {}
 
 type ThreadMessage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2621,7 +2638,9 @@ type ShardImage struct {
 	Watched []uint32 `protobuf:"varint,5,rep,packed,name=watched" json:"watched,omitempty"`
 	// Those of them whose watch has no answer yet.
 	UnansweredWatches []uint32 `protobuf:"varint,31,rep,packed,name=unanswered_watches,json=unansweredWatches" json:"unanswered_watches,omitempty"`
-	Collected         []uint32 `protobuf:"varint,6,rep,packed,name=collected" json:"collected,omitempty"`
+	// The shards to which those watches have been forwarded.
+	ForwardedWatches []*ThreadRef `protobuf:"bytes,75,rep,name=forwarded_watches,json=forwardedWatches" json:"forwarded_watches,omitempty"`
+	Collected        []uint32     `protobuf:"varint,6,rep,packed,name=collected" json:"collected,omitempty"`
 	// Indexed by the other shard's id.
 	Links []*LinkImage `protobuf:"bytes,7,rep,name=links" json:"links,omitempty"`
 	// The lines that the coordinator has not saved, and the number of all lines.
@@ -2744,6 +2763,13 @@ func (x *ShardImage) GetWatched() []uint32 {
 func (x *ShardImage) GetUnansweredWatches() []uint32 {
 	if x != nil {
 		return x.UnansweredWatches
+	}
+	return nil
+}
+
+func (x *ShardImage) GetForwardedWatches() []*ThreadRef {
+	if x != nil {
+		return x.ForwardedWatches
 	}
 	return nil
 }
@@ -2989,7 +3015,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\bis_probe\x18\b \x01(\bR\aisProbe\x12\x1f\n" +
 	"\vreports_gap\x18\t \x01(\bR\n" +
 	"reportsGap\x12\x16\n" +
-	"\x06marker\x18\x0f \x01(\x04R\x06marker\"\xd6\x02\n" +
+	"\x06marker\x18\x0f \x01(\x04R\x06marker\"\x98\x03\n" +
 	"\bEnvelope\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x125\n" +
 	"\amessage\x18\x02 \x01(\v2\x19.allstop.v1.ThreadMessageH\x00R\amessage\x12/\n" +
@@ -2998,7 +3024,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x06result\x18\x05 \x01(\v2\x17.allstop.v1.ResultEntryH\x00R\x06result\x12\x18\n" +
 	"\x06cancel\x18\x06 \x01(\bH\x00R\x06cancel\x12,\n" +
 	"\x06credit\x18\a \x01(\v2\x12.allstop.v1.CreditH\x00R\x06credit\x12/\n" +
-	"\x12watch_confirmation\x18\b \x01(\rH\x00R\x11watchConfirmationB\x06\n" +
+	"\x12watch_confirmation\x18\b \x01(\rH\x00R\x11watchConfirmation\x12@\n" +
+	"\x0fforwarded_watch\x18\t \x01(\v2\x15.allstop.v1.ThreadRefH\x00R\x0eforwardedWatchB\x06\n" +
 	"\x04kind\"\xc4\x01\n" +
 	"\rThreadMessage\x12)\n" +
 	"\x04from\x18\x01 \x01(\v2\x15.allstop.v1.ThreadRefR\x04from\x12\x1a\n" +
@@ -3192,7 +3219,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"uses_retry\x18\x03 \x01(\bR\tusesRetry\x12$\n" +
 	"\x04redo\x18\x04 \x01(\v2\x10.allstop.v1.RedoR\x04redo\x125\n" +
 	"\breturned\x18\x05 \x03(\v2\x19.allstop.v1.ThreadMessageR\breturned\x125\n" +
-	"\aprinted\x18\v \x01(\v2\x1b.allstop.v1.PrintedSequenceR\aprintedJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x06\x10\v\"\x80\f\n" +
+	"\aprinted\x18\v \x01(\v2\x1b.allstop.v1.PrintedSequenceR\aprintedJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x06\x10\v\"\xc4\f\n" +
 	"\n" +
 	"ShardImage\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x121\n" +
@@ -3204,7 +3231,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x10reported_results\x18\x0f \x03(\v2\x18.allstop.v1.ThreadResultR\x0freportedResults\x12\x14\n" +
 	"\x05ended\x18\x04 \x03(\rR\x05ended\x12\x18\n" +
 	"\awatched\x18\x05 \x03(\rR\awatched\x12-\n" +
-	"\x12unanswered_watches\x18\x1f \x03(\rR\x11unansweredWatches\x12\x1c\n" +
+	"\x12unanswered_watches\x18\x1f \x03(\rR\x11unansweredWatches\x12B\n" +
+	"\x11forwarded_watches\x18K \x03(\v2\x15.allstop.v1.ThreadRefR\x10forwardedWatches\x12\x1c\n" +
 	"\tcollected\x18\x06 \x03(\rR\tcollected\x12+\n" +
 	"\x05links\x18\a \x03(\v2\x15.allstop.v1.LinkImageR\x05links\x12)\n" +
 	"\x05lines\x18\b \x03(\v2\x13.allstop.v1.LogLineR\x05lines\x12\x1d\n" +
@@ -3349,93 +3377,95 @@ var file_allstop_v1_shard_proto_depIdxs = []int32{
 	8,  // 3: allstop.v1.Envelope.spawn:type_name -> allstop.v1.ThreadImage
 	6,  // 4: allstop.v1.Envelope.result:type_name -> allstop.v1.ResultEntry
 	7,  // 5: allstop.v1.Envelope.credit:type_name -> allstop.v1.Credit
-	39, // 6: allstop.v1.ThreadMessage.from:type_name -> allstop.v1.ThreadRef
-	40, // 7: allstop.v1.ThreadMessage.value:type_name -> allstop.v1.Value
-	41, // 8: allstop.v1.ResultEntry.result:type_name -> allstop.v1.ThreadResult
-	42, // 9: allstop.v1.ResultEntry.ref:type_name -> allstop.v1.LogEntryRef
-	43, // 10: allstop.v1.ThreadImage.info:type_name -> allstop.v1.ThreadInfo
-	44, // 11: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
-	45, // 12: allstop.v1.ThreadImage.history:type_name -> allstop.v1.TieredLog
-	13, // 13: allstop.v1.ThreadImage.redo:type_name -> allstop.v1.Redo
-	29, // 14: allstop.v1.ThreadImage.printed:type_name -> allstop.v1.ThreadImage.PrintedEntry
-	15, // 15: allstop.v1.ThreadImage.printed_sequence:type_name -> allstop.v1.PrintedSequence
-	46, // 16: allstop.v1.ThreadImage.position:type_name -> allstop.v1.ExecutionPoint
-	9,  // 17: allstop.v1.ThreadImage.wait:type_name -> allstop.v1.ThreadWait
-	46, // 18: allstop.v1.ThreadImage.checkpoint_position:type_name -> allstop.v1.ExecutionPoint
-	5,  // 19: allstop.v1.ThreadImage.mailbox:type_name -> allstop.v1.ThreadMessage
-	30, // 20: allstop.v1.ThreadImage.channels:type_name -> allstop.v1.ThreadImage.ChannelsEntry
-	31, // 21: allstop.v1.ThreadImage.uncredited:type_name -> allstop.v1.ThreadImage.UncreditedEntry
-	0,  // 22: allstop.v1.ThreadImage.open_client_call:type_name -> allstop.v1.Operation
-	47, // 23: allstop.v1.ThreadImage.unconsumed_hit:type_name -> allstop.v1.Hit
-	11, // 24: allstop.v1.ThreadImage.passes:type_name -> allstop.v1.BreakpointPass
-	48, // 25: allstop.v1.ThreadImage.shown_crashes:type_name -> allstop.v1.NativeCrash
-	32, // 26: allstop.v1.ThreadImage.accepted_sequences:type_name -> allstop.v1.ThreadImage.AcceptedSequencesEntry
-	33, // 27: allstop.v1.ThreadImage.required_credits:type_name -> allstop.v1.ThreadImage.RequiredCreditsEntry
-	49, // 28: allstop.v1.ThreadWait.activity:type_name -> allstop.v1.Activity
-	46, // 29: allstop.v1.PositionRecord.position:type_name -> allstop.v1.ExecutionPoint
-	9,  // 30: allstop.v1.PositionRecord.wait:type_name -> allstop.v1.ThreadWait
-	11, // 31: allstop.v1.PassRecord.pass:type_name -> allstop.v1.BreakpointPass
-	50, // 32: allstop.v1.PassRecord.line:type_name -> allstop.v1.LogLine
-	45, // 33: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
-	0,  // 34: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
-	51, // 35: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
-	52, // 36: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
-	5,  // 37: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
-	20, // 38: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
-	21, // 39: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
-	23, // 40: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
-	24, // 41: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
-	41, // 42: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
-	25, // 43: allstop.v1.Record.attempt:type_name -> allstop.v1.AttemptRecord
-	39, // 44: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
-	8,  // 45: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
-	10, // 46: allstop.v1.Record.trap:type_name -> allstop.v1.PositionRecord
-	10, // 47: allstop.v1.Record.position:type_name -> allstop.v1.PositionRecord
-	22, // 48: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
-	0,  // 49: allstop.v1.Record.client_call:type_name -> allstop.v1.Operation
-	12, // 50: allstop.v1.Record.pass:type_name -> allstop.v1.PassRecord
-	48, // 51: allstop.v1.Record.shown_crash:type_name -> allstop.v1.NativeCrash
-	19, // 52: allstop.v1.Record.publication:type_name -> allstop.v1.PublicationRecord
-	47, // 53: allstop.v1.Record.hit:type_name -> allstop.v1.Hit
-	53, // 54: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
-	54, // 55: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
-	0,  // 56: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
-	51, // 57: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
-	52, // 58: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
-	8,  // 59: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
-	50, // 60: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
-	46, // 61: allstop.v1.CallRecord.position:type_name -> allstop.v1.ExecutionPoint
-	17, // 62: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
-	46, // 63: allstop.v1.RedoRecord.position:type_name -> allstop.v1.ExecutionPoint
-	1,  // 64: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
-	45, // 65: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
-	4,  // 66: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
-	13, // 67: allstop.v1.AttemptRecord.redo:type_name -> allstop.v1.Redo
-	5,  // 68: allstop.v1.AttemptRecord.returned:type_name -> allstop.v1.ThreadMessage
-	15, // 69: allstop.v1.AttemptRecord.printed:type_name -> allstop.v1.PrintedSequence
-	8,  // 70: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
-	45, // 71: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
-	41, // 72: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
-	27, // 73: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
-	50, // 74: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
-	54, // 75: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
-	45, // 76: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
-	28, // 77: allstop.v1.ShardImage.lineage_offsets:type_name -> allstop.v1.LineageOffset
-	55, // 78: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
-	34, // 79: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
-	35, // 80: allstop.v1.ShardImage.pass_counts:type_name -> allstop.v1.ShardImage.PassCountsEntry
-	36, // 81: allstop.v1.ShardImage.answered_pass_counts:type_name -> allstop.v1.ShardImage.AnsweredPassCountsEntry
-	37, // 82: allstop.v1.ShardImage.satisfied_pass_counts:type_name -> allstop.v1.ShardImage.SatisfiedPassCountsEntry
-	4,  // 83: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
-	14, // 84: allstop.v1.ThreadImage.PrintedEntry.value:type_name -> allstop.v1.PrintedLines
-	16, // 85: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
-	2,  // 86: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
-	38, // 87: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
-	87, // [87:88] is the sub-list for method output_type
-	86, // [86:87] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	39, // 6: allstop.v1.Envelope.forwarded_watch:type_name -> allstop.v1.ThreadRef
+	39, // 7: allstop.v1.ThreadMessage.from:type_name -> allstop.v1.ThreadRef
+	40, // 8: allstop.v1.ThreadMessage.value:type_name -> allstop.v1.Value
+	41, // 9: allstop.v1.ResultEntry.result:type_name -> allstop.v1.ThreadResult
+	42, // 10: allstop.v1.ResultEntry.ref:type_name -> allstop.v1.LogEntryRef
+	43, // 11: allstop.v1.ThreadImage.info:type_name -> allstop.v1.ThreadInfo
+	44, // 12: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
+	45, // 13: allstop.v1.ThreadImage.history:type_name -> allstop.v1.TieredLog
+	13, // 14: allstop.v1.ThreadImage.redo:type_name -> allstop.v1.Redo
+	29, // 15: allstop.v1.ThreadImage.printed:type_name -> allstop.v1.ThreadImage.PrintedEntry
+	15, // 16: allstop.v1.ThreadImage.printed_sequence:type_name -> allstop.v1.PrintedSequence
+	46, // 17: allstop.v1.ThreadImage.position:type_name -> allstop.v1.ExecutionPoint
+	9,  // 18: allstop.v1.ThreadImage.wait:type_name -> allstop.v1.ThreadWait
+	46, // 19: allstop.v1.ThreadImage.checkpoint_position:type_name -> allstop.v1.ExecutionPoint
+	5,  // 20: allstop.v1.ThreadImage.mailbox:type_name -> allstop.v1.ThreadMessage
+	30, // 21: allstop.v1.ThreadImage.channels:type_name -> allstop.v1.ThreadImage.ChannelsEntry
+	31, // 22: allstop.v1.ThreadImage.uncredited:type_name -> allstop.v1.ThreadImage.UncreditedEntry
+	0,  // 23: allstop.v1.ThreadImage.open_client_call:type_name -> allstop.v1.Operation
+	47, // 24: allstop.v1.ThreadImage.unconsumed_hit:type_name -> allstop.v1.Hit
+	11, // 25: allstop.v1.ThreadImage.passes:type_name -> allstop.v1.BreakpointPass
+	48, // 26: allstop.v1.ThreadImage.shown_crashes:type_name -> allstop.v1.NativeCrash
+	32, // 27: allstop.v1.ThreadImage.accepted_sequences:type_name -> allstop.v1.ThreadImage.AcceptedSequencesEntry
+	33, // 28: allstop.v1.ThreadImage.required_credits:type_name -> allstop.v1.ThreadImage.RequiredCreditsEntry
+	49, // 29: allstop.v1.ThreadWait.activity:type_name -> allstop.v1.Activity
+	46, // 30: allstop.v1.PositionRecord.position:type_name -> allstop.v1.ExecutionPoint
+	9,  // 31: allstop.v1.PositionRecord.wait:type_name -> allstop.v1.ThreadWait
+	11, // 32: allstop.v1.PassRecord.pass:type_name -> allstop.v1.BreakpointPass
+	50, // 33: allstop.v1.PassRecord.line:type_name -> allstop.v1.LogLine
+	45, // 34: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
+	0,  // 35: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
+	51, // 36: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
+	52, // 37: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
+	5,  // 38: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
+	20, // 39: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
+	21, // 40: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
+	23, // 41: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
+	24, // 42: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
+	41, // 43: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
+	25, // 44: allstop.v1.Record.attempt:type_name -> allstop.v1.AttemptRecord
+	39, // 45: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
+	8,  // 46: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
+	10, // 47: allstop.v1.Record.trap:type_name -> allstop.v1.PositionRecord
+	10, // 48: allstop.v1.Record.position:type_name -> allstop.v1.PositionRecord
+	22, // 49: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
+	0,  // 50: allstop.v1.Record.client_call:type_name -> allstop.v1.Operation
+	12, // 51: allstop.v1.Record.pass:type_name -> allstop.v1.PassRecord
+	48, // 52: allstop.v1.Record.shown_crash:type_name -> allstop.v1.NativeCrash
+	19, // 53: allstop.v1.Record.publication:type_name -> allstop.v1.PublicationRecord
+	47, // 54: allstop.v1.Record.hit:type_name -> allstop.v1.Hit
+	53, // 55: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
+	54, // 56: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
+	0,  // 57: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
+	51, // 58: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
+	52, // 59: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
+	8,  // 60: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
+	50, // 61: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
+	46, // 62: allstop.v1.CallRecord.position:type_name -> allstop.v1.ExecutionPoint
+	17, // 63: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
+	46, // 64: allstop.v1.RedoRecord.position:type_name -> allstop.v1.ExecutionPoint
+	1,  // 65: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
+	45, // 66: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
+	4,  // 67: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
+	13, // 68: allstop.v1.AttemptRecord.redo:type_name -> allstop.v1.Redo
+	5,  // 69: allstop.v1.AttemptRecord.returned:type_name -> allstop.v1.ThreadMessage
+	15, // 70: allstop.v1.AttemptRecord.printed:type_name -> allstop.v1.PrintedSequence
+	8,  // 71: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
+	45, // 72: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
+	41, // 73: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
+	39, // 74: allstop.v1.ShardImage.forwarded_watches:type_name -> allstop.v1.ThreadRef
+	27, // 75: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
+	50, // 76: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
+	54, // 77: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
+	45, // 78: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
+	28, // 79: allstop.v1.ShardImage.lineage_offsets:type_name -> allstop.v1.LineageOffset
+	55, // 80: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
+	34, // 81: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
+	35, // 82: allstop.v1.ShardImage.pass_counts:type_name -> allstop.v1.ShardImage.PassCountsEntry
+	36, // 83: allstop.v1.ShardImage.answered_pass_counts:type_name -> allstop.v1.ShardImage.AnsweredPassCountsEntry
+	37, // 84: allstop.v1.ShardImage.satisfied_pass_counts:type_name -> allstop.v1.ShardImage.SatisfiedPassCountsEntry
+	4,  // 85: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
+	14, // 86: allstop.v1.ThreadImage.PrintedEntry.value:type_name -> allstop.v1.PrintedLines
+	16, // 87: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
+	2,  // 88: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
+	38, // 89: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
+	89, // [89:90] is the sub-list for method output_type
+	88, // [88:89] is the sub-list for method input_type
+	88, // [88:88] is the sub-list for extension type_name
+	88, // [88:88] is the sub-list for extension extendee
+	0,  // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_shard_proto_init() }
@@ -3458,6 +3488,7 @@ func file_allstop_v1_shard_proto_init() {
 		(*Envelope_Cancel)(nil),
 		(*Envelope_Credit)(nil),
 		(*Envelope_WatchConfirmation)(nil),
+		(*Envelope_ForwardedWatch)(nil),
 	}
 	file_allstop_v1_shard_proto_msgTypes[16].OneofWrappers = []any{
 		(*Record_Call)(nil),

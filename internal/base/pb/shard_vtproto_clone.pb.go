@@ -131,6 +131,15 @@ func (m *Envelope_WatchConfirmation) CloneVT() isEnvelope_Kind {
 	return r
 }
 
+func (m *Envelope_ForwardedWatch) CloneVT() isEnvelope_Kind {
+	if m == nil {
+		return (*Envelope_ForwardedWatch)(nil)
+	}
+	r := new(Envelope_ForwardedWatch)
+	r.ForwardedWatch = m.ForwardedWatch.CloneVT()
+	return r
+}
+
 func (m *ThreadMessage) CloneVT() *ThreadMessage {
 	if m == nil {
 		return (*ThreadMessage)(nil)
@@ -664,6 +673,31 @@ func (this *Envelope_WatchConfirmation) EqualVT(thatIface isEnvelope_Kind) bool 
 	}
 	if this.WatchConfirmation != that.WatchConfirmation {
 		return false
+	}
+	return true
+}
+
+func (this *Envelope_ForwardedWatch) EqualVT(thatIface isEnvelope_Kind) bool {
+	that, ok := thatIface.(*Envelope_ForwardedWatch)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ForwardedWatch, that.ForwardedWatch; p != q {
+		if p == nil {
+			p = &ThreadRef{}
+		}
+		if q == nil {
+			q = &ThreadRef{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
 	}
 	return true
 }

@@ -62,6 +62,9 @@ func (s *state) applyAccept(accept *pb.AcceptRecord) {
 	id := ids.Thread(envelope.Thread)
 	if toShard, forwarded := s.forwards[id]; forwarded {
 		s.enqueueEnvelope(toShard, envelope)
+		if watch, isWatch := envelope.Kind.(*pb.Envelope_Watch); isWatch {
+			s.reportForwardedWatch(ids.Shard(watch.Watch), &pb.ThreadRef{Id: envelope.Thread, Shard: uint32(toShard)})
+		}
 		return
 	}
 	thread := s.threads[id]
@@ -81,6 +84,8 @@ func (s *state) applyAccept(accept *pb.AcceptRecord) {
 		s.confirmWatch(ids.Shard(kind.Watch), id)
 	case *pb.Envelope_WatchConfirmation:
 		s.confirmWatch(s.id, ids.Thread(kind.WatchConfirmation))
+	case *pb.Envelope_ForwardedWatch:
+		s.reportForwardedWatch(s.id, kind.ForwardedWatch)
 	case *pb.Envelope_Message:
 		s.deliverMessage(id, kind.Message)
 	case *pb.Envelope_Cancel:

@@ -64,6 +64,9 @@ func (s *state) loadImage(image *pb.ShardImage) {
 	s.ended = image.Ended
 	addToSet(s.watched, image.Watched)
 	addToSet(s.unansweredWatches, image.UnansweredWatches)
+	for _, moved := range image.ForwardedWatches {
+		s.forwardedWatches[ids.Thread(moved.Id)] = append(s.forwardedWatches[ids.Thread(moved.Id)], ids.Shard(moved.Shard))
+	}
 	addToSet(s.collected, image.Collected)
 	for thread, toShard := range image.Forwards {
 		s.forwards[ids.Thread(thread)] = ids.Shard(toShard)
@@ -101,6 +104,7 @@ func (s *state) buildImage() *pb.ShardImage {
 		Ended:               s.ended,
 		Watched:             encodeSet(s.watched),
 		UnansweredWatches:   encodeSet(s.unansweredWatches),
+		ForwardedWatches:    s.encodeForwardedWatches(),
 		Collected:           encodeSet(s.collected),
 		Forwards:            make(map[uint32]uint32, len(s.forwards)),
 		Links:               s.links,

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
@@ -20,6 +22,7 @@ func (s *state) addResult(entry *pb.ResultEntry) {
 	s.resultEndClocks = append(s.resultEndClocks, cmp.Or(entry.Result.GetEndClockNs(), entry.EndClockNs))
 	delete(s.watched, ids.Thread(entry.Thread))
 	delete(s.unansweredWatches, ids.Thread(entry.Thread))
+	delete(s.forwardedWatches, ids.Thread(entry.Thread))
 	s.changes.resolved = ids.Thread(entry.Thread)
 }
 
@@ -33,8 +36,28 @@ func (s *state) confirmWatch(watcher ids.Shard, thread ids.Thread) {
 		s.enqueueEnvelope(watcher, &pb.Envelope{Kind: &pb.Envelope_WatchConfirmation{WatchConfirmation: uint32(thread)}})
 	} else if s.unansweredWatches[thread] {
 		delete(s.unansweredWatches, thread)
+		delete(s.forwardedWatches, thread)
 		s.changes.confirmed = thread
 	}
+}
+
+// reportForwardedWatch tells the shard watcher where its watch has gone. That shard may have no owner, and then never answers.
+func (s *state) reportForwardedWatch(watcher ids.Shard, moved *pb.ThreadRef) {
+	if thread := ids.Thread(moved.Id); watcher != s.id {
+		s.enqueueEnvelope(watcher, &pb.Envelope{Kind: &pb.Envelope_ForwardedWatch{ForwardedWatch: moved}})
+	} else if s.unansweredWatches[thread] {
+		s.forwardedWatches[thread] = append(s.forwardedWatches[thread], ids.Shard(moved.Shard))
+		s.changes.forwarded = thread
+	}
+}
+
+func (s *state) encodeForwardedWatches() (refs []*pb.ThreadRef) {
+	for _, thread := range slices.Sorted(maps.Keys(s.forwardedWatches)) {
+		for _, toShard := range s.forwardedWatches[thread] {
+			refs = append(refs, &pb.ThreadRef{Id: uint32(thread), Shard: uint32(toShard)})
+		}
+	}
+	return refs
 }
 
 // HasResult reports whether the result of thread is known in this shard.

@@ -242,6 +242,9 @@ func (s *Shard) appendRecord(record *pb.Record) *pb.Outcome {
 	if changes.confirmed != 0 {
 		s.confirmMembers(changes.confirmed)
 	}
+	if changes.forwarded != 0 {
+		s.wakeSetsWithEnds(changes.forwarded)
+	}
 	if changes.resolved != 0 {
 		s.wakeJoiners(changes.resolved)
 	}

@@ -36,6 +36,8 @@ type state struct {
 	// ended, watched, unansweredWatches and collected are as in pb.ShardImage.
 	ended                                 []uint32
 	watched, unansweredWatches, collected map[ids.Thread]bool
+	// forwardedWatches is as in pb.ShardImage.
+	forwardedWatches map[ids.Thread][]ids.Shard
 	// forwards maps each thread that has moved away to its new shard.
 	forwards map[ids.Thread]ids.Shard
 	// links is indexed by the other shard's id.
@@ -77,6 +79,8 @@ type changes struct {
 	resolved ids.Thread
 	// confirmed is a watched thread that its shard has reported as running; 0 if none.
 	confirmed ids.Thread
+	// forwarded is a watched thread whose watch has followed it to another shard; 0 if none.
+	forwarded ids.Thread
 	// outcome completes a call.
 	outcome *pb.Outcome
 }
@@ -89,6 +93,7 @@ func newState(id ids.Shard) *state {
 		resultIndexes:     map[ids.Thread]uint32{},
 		watched:           map[ids.Thread]bool{},
 		unansweredWatches: map[ids.Thread]bool{},
+		forwardedWatches:  map[ids.Thread][]ids.Shard{},
 		collected:         map[ids.Thread]bool{},
 		forwards:          map[ids.Thread]ids.Shard{},
 		lineage:           &pb.TieredLog{},

@@ -116,7 +116,15 @@ func (s *Shard) wakeJoiners(id ids.Thread) {
 // confirmMembers is called when the shard of thread id has answered that it is running.
 func (s *Shard) confirmMembers(id ids.Thread) {
 	for _, set := range s.joiners[id] {
-		if delete(set.unanswered, id); len(set.ended) > 0 {
+		delete(set.unanswered, id)
+	}
+	s.wakeSetsWithEnds(id)
+}
+
+// wakeSetsWithEnds wakes the waiters that may have waited only for news of thread id.
+func (s *Shard) wakeSetsWithEnds(id ids.Thread) {
+	for _, set := range s.joiners[id] {
+		if len(set.ended) > 0 {
 			s.effects.Woken = append(s.effects.Woken, set.waiter)
 		}
 	}
@@ -129,10 +137,10 @@ func (s *WaitSet) compareEnds(a, b *waitMember) int {
 }
 
 // FindFirstEnded returns nil if no member is known to have ended, or one without an answer may have ended earlier.
-// The shards for which isUnplaced returns true have run no thread, and need not answer.
+// The shards for which isUnplaced returns true have run no thread, and need not answer, also for a thread that has moved there.
 func (s *WaitSet) FindFirstEnded(isUnplaced func(ids.Shard) bool) *pb.ThreadRef {
 	for id := range s.unanswered {
-		if !isUnplaced(ids.Shard(s.members[id].ref.Shard)) {
+		if !isUnplaced(ids.Shard(s.members[id].ref.Shard)) && !slices.ContainsFunc(s.shard.state.forwardedWatches[id], isUnplaced) {
 			return nil
 		}
 	}
