@@ -103,7 +103,10 @@ func (h nativeHits) TryWriteMessage(_ context.Context, message *pb.NativeMessage
 // CountPass implements breakpoints.PassHandler, as threadRun.CountHit does for Starlark.
 func (h nativeHits) CountPass(ctx context.Context, breakpointID uint32) bool {
 	answer := make(chan bool, 1)
-	for !h.tryRequestCount(breakpointID, answer) && wakeup.SleepFor(ctx, commandPollInterval) {
+	for !h.tryRequestCount(breakpointID, answer) {
+		if !wakeup.SleepFor(ctx, commandPollInterval) {
+			return false
+		}
 	}
 	select {
 	case isSatisfied := <-answer:

@@ -96,7 +96,10 @@ func (h *shardHost) fetchFrozenState(source *pb.LogConfiguration) {
 		frozen.Image, h.inherited = nil, frozen
 		h.adoptState(restored, source)
 	})
-	for wakeup.SleepFor(h.ctx, successionTimeout) && h.reportOverdueSuccession("has too few backups that take the threads of "+string(source.Owner.Name)) {
+	for wakeup.SleepFor(h.ctx, successionTimeout) {
+		if !h.reportOverdueSuccession("has too few backups that take the threads of " + string(source.Owner.Name)) {
+			return
+		}
 	}
 }
 

@@ -58,14 +58,15 @@ func (s *clientAgentService) JoinBuild(stream grpc.BidiStreamingServer[pb.Client
 
 func (s *clientAgentService) ReportSuspension(ctx context.Context, request *pb.BuildRequest) (*pb.Empty, error) {
 	access, err := s.controller.routeBuild(ctx, request.Build)
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
-	} else if access.record.End != nil {
+	case access.record.End != nil:
 		return nil, status.Errorf(codes.FailedPrecondition, "build b-%d has ended", access.record.Id)
-	} else if access.record.Queued {
+	case access.record.Queued:
 		s.controller.recordQueuedSuspension(access)
-		return &pb.Empty{}, nil
+	default:
+		access.coordinator.RecordSuspension(access.user.Name)
 	}
-	access.coordinator.RecordSuspension(access.user.Name)
 	return &pb.Empty{}, nil
 }
