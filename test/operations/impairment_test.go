@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -98,7 +99,10 @@ def main(): return join_thread(spawn_thread(produce, labels = {"name": "n2"}))
 `), "null")
 	// The output takes under a quarter of the free space, so only the shortage evicts it.
 	require.Zero(t, full.readMetric("allstop_artifact_reclaimed_bytes_total"))
+	// The ballast would take the space of an output that the node deletes meanwhile.
+	require.NoError(t, full.command.Process.Signal(syscall.SIGSTOP))
 	full.fillDisk()
+	require.NoError(t, full.command.Process.Signal(syscall.SIGCONT))
 	harness.WaitUntil(t, "the output is deleted", func() bool { return full.readMetric("allstop_artifact_reclaimed_bytes_total") >= 1500000 })
 	full.waitForMetric(diskImpairmentSeries, 0)
 	_, err := os.Stat(filepath.Join(full.getDataPath("artifacts", "objects"), computeDigest("kept")))
