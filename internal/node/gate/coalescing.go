@@ -109,6 +109,10 @@ func (g *Gate) HandleEnvelopes() {
 // adoptWaker replaces the waker of this node's own hit with that of the epoch's first hit.
 func (g *Gate) adoptWaker(directive *pb.Directive) {
 	c := &g.coalescing
+	if c.isWaker && directive.WakerShard == nil {
+		// The directive repeats the first for this node alone. The others still wait for its marker.
+		return
+	}
 	c.hasWaker, c.expectedMarker = directive.WakerShard != nil, uint64(g.config.Participant.GetTerm())<<markerSequenceBits|directive.Sequence
 	c.isWaker = c.hasWaker && g.config.Host.HostsShard(ids.Shard(*directive.WakerShard))
 	if c.isWaker {

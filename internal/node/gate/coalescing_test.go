@@ -165,3 +165,15 @@ func TestDeliveryRoundWaitsForItsEnvelopesWithTheClockStopped(t *testing.T) {
 		require.Equal(t, clockNs, f.gate.config.Clock.ReadNs())
 	})
 }
+
+func TestRepeatedDirectiveDoesNotCancelTheMarker(t *testing.T) {
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		f.hasUnreleasedEnvelopes = true
+		f.stopForHit(new(uint32(0)))
+		expectedMarker := 1<<markerSequenceBits | f.sequence
+		f.sendDirective(pb.Mode_MODE_STOP, nil)
+		f.hasUnreleasedEnvelopes = false
+		f.passTime(coalescingWindow)
+		require.Equal(t, []uint64{expectedMarker}, f.sentMarkers)
+	})
+}
