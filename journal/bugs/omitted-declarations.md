@@ -8,6 +8,6 @@ Ids: omitted-declarations, cpp-name-still-falls-back-to-global. Tier 1. Status: 
 
 **Cause.** The debug information has no trace of those declarations, and has such a friend in the namespace.
 
-**Attempt.** The friend is fixed: the static members of a parameter's class are uncertain matches. For the others, two programs with different meanings have the same entries. The safe side would refuse every unqualified global in and below templates, which I judged worse than this rare collision. No reviewer has checked that argument.
+**Attempt.** The friend is fixed: in an inline function, a static member of a parameter's class needs its qualifier. For the others, two programs with different meanings have the same entries. The safe side would refuse every unqualified global in and below templates, which I judged worse than this rare collision. No reviewer has checked that argument.
 
 **Test.** `TestNameWithAMisleadingScopeIsAnError` in internal/exec/breakpoints. `TestConstantThatGCCOmitsDoesNotReadAGlobal` is expected to fail.

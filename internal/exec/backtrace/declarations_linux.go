@@ -3,6 +3,7 @@ package backtrace
 import (
 	"cmp"
 	"debug/dwarf"
+	"debug/elf"
 	"slices"
 	"strings"
 
@@ -36,6 +37,15 @@ func (d declaration) isBlock() bool {
 func (d declaration) isRust() bool {
 	const rustLanguage = 0x1c
 	return d.file.findRoot(d.getCanonical().Offset).Val(dwarf.AttrLanguage) == int64(rustLanguage)
+}
+
+// hasGlobalSymbol reports whether the function d has a symbol that is neither weak nor local, which an inline function never has.
+func (d declaration) hasGlobalSymbol() bool {
+	table := readSymbols(d.file.index.module, d.file.index.module)
+	name := cmp.Or(d.getAttribute(dwarf.AttrLinkageName), d.getAttribute(dwarf.AttrName))
+	return slices.ContainsFunc(table.functions, func(symbol elf.Sym64) bool {
+		return elf.ST_BIND(symbol.Info) == elf.STB_GLOBAL && string(table.getName(symbol)) == name
+	})
 }
 
 // followReference returns the declaration to which the first of attributes that d has refers.

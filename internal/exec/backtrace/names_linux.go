@@ -292,8 +292,8 @@ func (s *nameSearch) searchEnclosingClass(class declaration) {
 	s.addMatches(matches, false, len(matches) == 0 || !matches[0].isInherited || !strings.Contains(class.getQualifiedName(), "<"))
 }
 
-// searchBefriendingClasses allows for a friend that is defined in its class, and so sees its static members. The debug information
-// has it in the namespace, and only a parameter of that class can make it callable.
+// searchBefriendingClasses refuses a static member that the function would see as a friend that is defined in its class. The debug
+// information has such a friend in the namespace. It is inline, and only a parameter of that class can make it callable.
 func (s *nameSearch) searchBefriendingClasses() {
 	function := s.getFunction()
 	if function.getCanonical().getParent().isClass() || !function.file.IsCPlusPlus(function.getCanonical().Entry) {
@@ -309,7 +309,9 @@ func (s *nameSearch) searchBefriendingClasses() {
 		}
 		if class.isClass() && s.getLine(class) > 0 && s.getLine(class) <= s.line {
 			matches, _ := s.searchClass(class, 0)
-			s.addMatches(slices.DeleteFunc(matches, func(found match) bool { return isDataMember(found.declaration) }), false, false)
+			if len(matches) > 0 && !isDataMember(matches[0].declaration) && s.name == s.fullName && !function.hasGlobalSymbol() {
+				s.err = fmt.Errorf("%s needs a qualifier, since it means %s if this function is defined in that class", s.name, describeDeclaration(matches[0].declaration))
+			}
 		}
 	}
 }

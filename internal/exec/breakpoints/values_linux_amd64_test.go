@@ -51,7 +51,9 @@ func TestNameWithAMisleadingScopeIsAnError(t *testing.T) {
 	t.Parallel()
 	program := compileProgram(t, "g++ -g -std=c++17 omitted.cc")
 	assert.Contains(t, listLoggedMessages(t, program, "omitted.cc", "specialization", "{Columns}")[0], "parameter of a class template")
-	assert.Equal(t, []string{"<error: height may mean ::Widget::height or ::height> 200"}, listLoggedMessages(t, program, "omitted.cc", "friend", "{height} {Widget::height}"))
+	assert.Equal(t, []string{"<error: height needs a qualifier, since it means ::Widget::height if this function is defined in that class> 200"},
+		listLoggedMessages(t, program, "omitted.cc", "friend", "{height} {Widget::height}"))
+	assert.Equal(t, []string{"2"}, listLoggedMessages(t, program, "omitted.cc", "no friend", "{height}"))
 }
 
 func TestConstantThatGCCOmitsDoesNotReadAGlobal(t *testing.T) {

@@ -17,6 +17,10 @@ struct Widget {
 };
 int Widget::height = 200;
 
+void print_widget(Widget &) {
+  sink = height;  // no friend
+}
+
 template <class T> struct Base { static constexpr int width = 100; };
 struct Derived : Base<int> {
   void run() {
@@ -28,5 +32,6 @@ int main() {
   Matrix<3, 1>::run();
   Widget widget;
   draw_widget(widget);
+  print_widget(widget);
   Derived().run();
 }
