@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness/knownbug"
 )
 
 func createTestAuthority(t *testing.T) *Authority {
@@ -138,5 +140,17 @@ func TestLoadedCredentialsFollowOnlyValidRenewals(t *testing.T) {
 		renewed := replaceFile(issueBundle(t, authority, RoleNode, "node-1"))
 		require.NotEqual(t, original, renewed)
 		require.Equal(t, renewed, credentials.GetIdentity().Serial)
+	})
+}
+
+func TestHandshakeRightAfterARenewalHasTheNewCertificate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authority, path := createTestAuthority(t), filepath.Join(t.TempDir(), "node.pem")
+		require.NoError(t, WriteCredentials(path, issueBundle(t, authority, RoleNode, "node-1")))
+		credentials, err := LoadCredentials(path)
+		require.NoError(t, err)
+		original := credentials.GetCertificate()
+		require.NoError(t, WriteCredentials(path, issueBundle(t, authority, RoleNode, "node-1")))
+		knownbug.ExpectFailure(t, "renewal-just-after-connecting-ends-session", false, original == credentials.GetCertificate())
 	})
 }
