@@ -25,3 +25,15 @@ A refusal means "run it on the client", which a property forbids, so every refus
 ## The host name
 
 An action sees its user's host name, and the key leaves that out, as Bazel's own does. With it, machines of a CI fleet would share no result.
+
+## Cost
+
+Four libraries of Abseil (2617970, 88 actions) with Bazel 7, on three nodes that shared four cores of a host with a load average of 50 to 225. e8326789 and the new code ran alternately, each on a new pool.
+
+| Build | e8326789, in s | New, in s |
+|---|---|---|
+| Cold | 89.1, 52.7, 49.7 | 70.0, 56.0, 53.3 |
+| After `bazel clean` | 9.7, 6.7, 9.8 | 9.1, 8.9, 3.3 |
+
+The first cold pair ran beside a compilation. The other two suggest a cost of about 7%, which is within this host's noise.
+In every run all 88 actions ran on the pool or were hits, and all 69 objects and libraries equalled those of a local build.

@@ -8,7 +8,7 @@ Ids: bazel-action-sees-other-path. Tier 1. Status: fixed
 
 **Cause** An action was treated as a compiler, whose searches a marker in `PATH` shows.
 
-**Fix** An action gets only its declared variables, and its cache entry depends on the whole of `PATH`. See [actions-as-programs.md](../actions-as-programs.md).
+**Fix** An action gets only its declared variables and [`TMPDIR`](bazel-action-lacks-tmpdir.md), and its cache entry depends on the whole of `PATH`. See [actions-as-programs.md](../actions-as-programs.md).
 
 **Test** `TestActionBehavesAsUnderBazel` in `test/bazel`, on a node, with a property and on the client. `TestGeneratedActionsEqualThoseOfLocalBazel`.
 

@@ -8,7 +8,7 @@ Ids: bazel-rename-temporary-file. Tier 2. Status: fixed
 
 **Cause** `TMPDIR` was another mount of the sandbox.
 
-**Fix** An action has no default `TMPDIR`, and `/tmp` belongs to its overlay. New entries there are no outputs.
+**Fix** The default `TMPDIR` is `/tmp`, which belongs to the overlay. New entries there are no outputs.
 
 **Test** `TestActionBehavesAsUnderBazel` in `test/bazel`, on a node, with a property and on the client. `TestActionLeavesNoTemporaryFileAndIsCached`.
 

@@ -60,7 +60,8 @@ func TestActionBehavesAsUnderBazel(t *testing.T) {
 	hostName, err := os.Hostname()
 	require.NoError(t, err)
 	for name, test := range map[string]struct{ script, expectedOutput string }{
-		"variables":  {`tr '\0' '\n' </proc/$$/environ | sort | gzip -n | gunzip`, "PATH=/usr/bin:/bin\n"},
+		"variables":  {`tr '\0' '\n' </proc/$$/environ | sort | gzip -n | gunzip`, "PATH=/usr/bin:/bin\nTMPDIR=/tmp\n"},
+		"sticky":     {`test -k /tmp; rm $(mktemp); test -k /tmp`, ""},
 		"umask":      {`: >new; stat -c %a new input data out`, "644\n644\n755\n755\n"},
 		"identity":   {`id -u; stat -c %u input; uname -n`, fmt.Sprintf("%d\n%[1]d\n%s\n", os.Geteuid(), hostName)},
 		"background": {`sleep 100004 & cat input`, "text\n"},

@@ -2,6 +2,7 @@
 package signalrelay
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -11,40 +12,56 @@ import (
 // signalBufferSize bounds the signals that wait to be relayed.
 const signalBufferSize = 16
 
-// RunCommand is command.Run for a command in the process group of this process. Meanwhile, none of signals ends this process. The
-// default action of each must be termination.
+// RunCommand is command.Run for a command in the process group of this process. Meanwhile, neither SIGQUIT nor one of signals ends
+// this process. signals may have SIGHUP, SIGINT and SIGTERM.
 func RunCommand(command *exec.Cmd, signals ...os.Signal) error {
 	received := make(chan os.Signal, signalBufferSize)
 	signal.Notify(received, signals...)
 	defer signal.Stop(received)
+	// Ctrl-\ reaches the command through the group.
+	quits := make(chan os.Signal, 1)
+	signal.Notify(quits, syscall.SIGQUIT)
+	defer signal.Stop(quits)
 	if err := command.Start(); err != nil {
 		return err
 	}
 	exited := make(chan error, 1)
 	go func() { exited <- command.Wait() }()
-	for current := startWitness(); ; {
+	witnesses := map[os.Signal]witness{}
+	for _, relayed := range signals {
+		witnesses[relayed] = startWitness(relayed)
+	}
+	for {
 		select {
 		case err := <-exited:
-			current.endProcess()
+			for _, w := range witnesses {
+				w.endProcess()
+			}
 			return err
 		case receivedSignal := <-received:
 			// The fork waits until the kernel has passed a signal to all members of the group.
-			previous := current
-			if current = startWitness(); previous.endProcess() != receivedSignal {
+			previous := witnesses[receivedSignal]
+			if witnesses[receivedSignal] = startWitness(receivedSignal); previous.endProcess() != receivedSignal {
 				_ = command.Process.Signal(receivedSignal) // It may have exited.
 			}
 		}
 	}
 }
 
-// witness is an idle member of the process group, which a signal to that group terminates. A handler cannot tell to whom its signal was sent.
-// It exits with this process, which holds its stdin.
+// witness is an idle member of the process group, which only one kind of signal to that group terminates. A handler cannot tell
+// to whom its signal was sent. It exits with this process, which holds its stdin.
 type witness struct{ *exec.Cmd }
 
-func startWitness() witness {
-	w := witness{exec.Command("/bin/cat")} //nolint:noctx // endProcess ends it.
-	if _, err := w.StdinPipe(); err == nil {
-		_ = w.Start() // Without a witness, each signal is relayed.
+// witnessScript takes the number of the signal that it must not ignore.
+const witnessScript = `trap '' HUP INT QUIT USR1 USR2 ALRM TERM; trap - "$1"; echo; exec cat`
+
+// startWitness returns once the witness of observed ignores the other signals.
+func startWitness(observed os.Signal) witness {
+	w := witness{exec.Command("/bin/sh", "-c", witnessScript, "witness", fmt.Sprintf("%d", observed))} //nolint:noctx // endProcess ends it.
+	_, stdinErr := w.StdinPipe()
+	// Without a witness, the signal is relayed.
+	if stdout, err := w.StdoutPipe(); stdinErr == nil && err == nil && w.Start() == nil {
+		_, _ = stdout.Read(make([]byte, 1)) // A signal may have terminated it.
 	}
 	return w
 }

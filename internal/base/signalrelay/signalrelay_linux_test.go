@@ -15,7 +15,7 @@ import (
 // roleVariable makes the test binary the relay or its child.
 const roleVariable = "SIGNALRELAY_TEST_ROLE"
 
-var relayedSignals = []os.Signal{syscall.SIGINT, syscall.SIGTERM}
+var relayedSignals = []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM}
 
 func newRoleCommand(role string) *exec.Cmd {
 	command := exec.Command(os.Args[0])
@@ -59,8 +59,10 @@ func TestOnlySignalsToTheProcessAloneAreRelayed(t *testing.T) {
 		require.NoError(t, relay.Process.Signal(sentSignal))
 		requireLine(sentSignal.String())
 	}
-	// The relay gets pending signals in the order of their numbers, so the child would print the first one first.
-	require.NoError(t, syscall.Kill(-relay.Process.Pid, syscall.SIGINT))
+	// The relay gets pending signals in the order of their numbers, so the child would print those of the group first.
+	for _, sentSignal := range []syscall.Signal{syscall.SIGUSR1, syscall.SIGQUIT, syscall.SIGHUP, syscall.SIGINT} {
+		require.NoError(t, syscall.Kill(-relay.Process.Pid, sentSignal))
+	}
 	require.NoError(t, relay.Process.Signal(syscall.SIGTERM))
 	requireLine(syscall.SIGTERM.String())
 }

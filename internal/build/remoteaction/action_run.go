@@ -36,6 +36,10 @@ func (b *Build) RunCommand(ctx context.Context, command *reapi.Command) (*reapi.
 	if err != nil {
 		return nil, err
 	}
+	// Bazel gives each local action this variable, and declares it for none.
+	if _, isDeclared := command.Env["TMPDIR"]; !isDeclared {
+		command.Env["TMPDIR"] = "/tmp"
+	}
 	r := &actionRun{build: b, command: command, labels: labels}
 	r.Task = b.NewTask(command.Name, r.listActionVariables)
 	r.IsRepetition, r.HasPrivateDirectory = command.IsLookupOnly, true

@@ -14,7 +14,7 @@ import (
 // An action of the Remote Execution API is an arbitrary program, so it gets the file system's behaviour of a test. Unlike a test it
 // may be cached, and its outputs have no times, owners, attributes or hard links.
 
-// temporaryDirectories are those in which an action, which has no TMPDIR unless it declares one, may leave new entries. Those end with it.
+// temporaryDirectories are those in which an action may leave new entries. Those end with it.
 var temporaryDirectories = []string{"/tmp", "/var/tmp"}
 
 // getActionOptions returns nil unless the command is an action.
@@ -23,6 +23,14 @@ func (s *Session) getActionOptions() *pb.ActionOptions {
 		return nil
 	}
 	return s.userFiles.Hints.ActionOptions
+}
+
+// getDirectoryMode returns the mode of the directory at diskPath in the layer. A fact has no sticky bit, without which programs distrust /tmp.
+func (s *Session) getDirectoryMode(diskPath string, fact *pb.FileFact) fs.FileMode {
+	if s.tree == nil && fact.Permissions == 0o777 && slices.Contains(temporaryDirectories, strings.TrimPrefix(diskPath, s.layer.top.diskPath)) {
+		return fs.ModePerm | fs.ModeSticky
+	}
+	return getPermissions(fact)
 }
 
 // isActionPath reports whether the command is an action, and e belongs to its input root.

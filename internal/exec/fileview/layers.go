@@ -231,7 +231,7 @@ func (s *Session) updateNode(parent *layerNode, name string, fact *pb.FileFact) 
 	}
 	switch fact.Kind {
 	case pb.FileKind_FILE_KIND_DIRECTORY:
-		err = errors.Join(os.Chmod(node.diskPath, getPermissions(fact)), s.store.setOwner(node.diskPath),
+		err = errors.Join(os.Chmod(node.diskPath, s.getDirectoryMode(node.diskPath, fact)), s.store.setOwner(node.diskPath),
 			filestamp.SetModificationTime(node.diskPath, cmp.Or(fact.ModifiedNs, time.Now().UnixNano())))
 	case pb.FileKind_FILE_KIND_LINK:
 		err = errors.Join(filestamp.SetModificationTime(node.diskPath, fact.ModifiedNs), s.store.setOwner(node.diskPath))

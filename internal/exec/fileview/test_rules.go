@@ -151,7 +151,7 @@ func (s *Session) CheckTestOutputs() error {
 	// ScanChanges reports the errors of the walk.
 	return filepath.Walk(s.getUpperLayer(), func(layerPath string, info fs.FileInfo, _ error) error {
 		switch name := strings.TrimPrefix(layerPath, s.getUpperLayer()); {
-		case info == nil || name == "":
+		case info == nil || name == "" || info.IsDir() && slices.Contains(temporaryDirectories, name):
 		// A directory inherits the setgid bit from the node's own.
 		case info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket|fs.ModeSticky|fs.ModeSetuid) != 0, info.Mode().IsRegular() && info.Mode()&fs.ModeSetgid != 0:
 			return fmt.Errorf("it leaves %q with the mode %v, which a node cannot send", name, info.Mode())
