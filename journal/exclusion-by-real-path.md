@@ -10,7 +10,7 @@ Twelve reproductions sent excluded content to the pool, most after two ordinary 
 |---|---|---|
 | Whose record applies | That of `-C`; one record for each user; those of all build directories that a build reaches | The last. A directory above a requested file, or one that a walk lists, is a build directory if it has `.allstop`, `build.ninja`, `CMakeCache.txt`, `meson-info` or `config.status`. Its record is read, never written, and its source directory is searched for rules. One record for each user would not know what plain Ninja has built. |
 | What is generated | The outputs of the manifest; all that Git ignores; all files of a separate build directory | The last, besides the first. Git ignores users' own headers too, and is often absent. |
-| What clears such a file | | An invocation that has observed its commands, a depfile, or the first or last configuration if its inputs are clean. The first ends at the birth of `cmake.check_cache` or `meson-info`. The last begins at the birth of `pkgRedirects`, or after the last logged run before it. |
+| What clears such a file | | An invocation that has observed its commands, a depfile, or the first or last configuration if its inputs are clean. The first lasts from the birth of `CMakeFiles` or `meson-private` to that of `cmake.check_cache` or `meson-info`, and CMake's own files count by their names. The last begins at the birth of `pkgRedirects`, or after the last logged run before it. |
 | The workspace of a build program | A tracker with a record; a read-only one | Read-only, so that a scan creates no state among the sources. It walks nothing until it has found a rule or a build directory with other sources. |
 | Links in excluded directories | Ignore them; walk them before each command; walk them once | Once, and after each new rule or alias. A walk before each command took 9 s for 32 edges with 10,000 links ([files-42](bugs/files-42.md)). |
 | Releasing a file that was deleted and written again | By its inode or birth; by a build that finds it absent | The second. `sed -i` and editors give the old content a new inode too. |

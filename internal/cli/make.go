@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -81,9 +82,16 @@ func (app *application) runMake(ctx context.Context, arguments []string) error {
 	return withExitCode(exitUsage, syscall.Exec(program, argv, env))
 }
 
-// convertProcessState returns an error with the exit code that a shell reports for state, or nil for 0.
+// convertProcessState returns an error with the exit code that a shell reports for state, or nil for 0. It dies of an interrupt as Make has.
 func convertProcessState(state *os.ProcessState) error {
 	if status, isUnix := state.Sys().(syscall.WaitStatus); isUnix && status.Signaled() {
+		// A shell ends its script only if its child has died of the signal.
+		if number := status.Signal(); number == syscall.SIGINT || number == syscall.SIGTERM || number == syscall.SIGHUP {
+			signal.Reset(number)
+			if self, err := os.FindProcess(os.Getpid()); err == nil && self.Signal(number) == nil {
+				time.Sleep(time.Second) // Another thread may get the signal.
+			}
+		}
 		return &exitError{code: 128 + int(status.Signal())}
 	} else if !state.Success() {
 		return &exitError{code: state.ExitCode()}

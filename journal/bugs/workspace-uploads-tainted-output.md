@@ -7,6 +7,6 @@ Ids: workspace-uploads-tainted-output. Tier 1. Status: fixed
 
 **Cause.** The scan knew only the rules for paths.
 
-**Fix.** It asks the tracker too, which writes nothing then, and lists such a file as omitted: see [one decision for each file](../exclusion-by-real-path.md).
+**Fix.** It asks the tracker too, which creates no record then, and lists such a file as omitted: see [one decision for each file](../exclusion-by-real-path.md).
 
 **Test.** `TestNoFrontEndSendsWhatAnotherHasDerived` (test/exclusion). `TestCopyInTheSourcesIsWithheldAfterMakeOrAHook` (test/exclusion).

@@ -167,3 +167,11 @@ func TestWarningsOnATerminalHaveColors(t *testing.T) {
 	require.Regexp(t, "\x1b\\[[0-9;]+m(\x1b\\[K)?warning: ", string(output))
 	require.Contains(t, []string{"node", "cache"}, listLocations(string(output))["unit.o"], string(output))
 }
+
+func TestClientDiesOfTheInterruptOfALocalMake(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, harness.BorrowCluster(t), map[string]string{"Makefile": "all:\n>@kill -TERM $$PPID; exec sleep 3600\n", ".allstopignore": ".env\n"})
+	command := p.newMakeCommand()
+	require.Error(t, command.Run())
+	require.Equal(t, syscall.SIGTERM, command.ProcessState.Sys().(syscall.WaitStatus).Signal())
+}

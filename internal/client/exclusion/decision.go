@@ -9,7 +9,7 @@ import (
 )
 
 // ListWithheldFiles returns those of the regular files at the real paths names that may not leave this machine. The directories of
-// names, and furtherDirectories, may be build directories. Unlike a Tracker of a build, it writes nothing, and without a rule walks nothing.
+// names, and furtherDirectories, may be build directories. Unlike a Tracker of a build, it creates no record, and without a rule walks nothing.
 func ListWithheldFiles(root string, names, furtherDirectories []string) (withheld []string) {
 	if runtime.GOOS != "linux" {
 		return nil // Only there does Allstop run local commands.

@@ -1,6 +1,7 @@
 package exclusion
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"path"
@@ -107,7 +108,8 @@ func (s *taintSet) applyVerdicts(h *history) {
 	}
 	for name, changedNs := range s.excludedFiles {
 		if !wasWatched[name] {
-			unwatchedNs = min(unwatchedNs, changedNs)
+			// A chmod or an edit advances the change time.
+			unwatchedNs = min(unwatchedNs, changedNs, cmp.Or(readBirthNs(name), changedNs))
 		}
 	}
 	for name, e := range h.files {

@@ -45,7 +45,9 @@ func (s *taintSet) importSharedEntries() {
 }
 
 func (s *taintSet) openSharedRecord(ruleDirectory string) {
-	shared := &record{directory: "/", path: getSharedPath(s.watches.sharedPath, ruleDirectory), isReadOnly: s.record.isReadOnly}
+	shared := &record{directory: "/", path: getSharedPath(s.watches.sharedPath, ruleDirectory)}
+	// A tracker without a record creates none, but ends the period of a killed client, which would otherwise grow with each scan.
+	shared.isReadOnly = s.record.isReadOnly && !hasSharedRecord(ruleDirectory)
 	defer func() { s.record.shared = append(s.record.shared, shared) }()
 	if s.watches.sharedPath == "" {
 		// Without that directory, no invocation has used the pool or shared a record.
@@ -56,7 +58,7 @@ func (s *taintSet) openSharedRecord(ruleDirectory string) {
 	}
 	unfinished := map[numberPair]bool{}
 	// Each live invocation holds the lock, so the commands of an exclusive holder's record are those of killed clients.
-	if s.applySharedEntries(shared.readEntries(), unfinished); shared.lock.Locked() || shared.isReadOnly {
+	if s.applySharedEntries(shared.readEntries(), unfinished); shared.lock.Locked() {
 		for numbers, isUnexposed := range unfinished {
 			if !isUnexposed || s.hasWithheldFiles() {
 				s.addPeriod(numberPair{numbers[0], time.Now().UnixNano()})

@@ -50,6 +50,8 @@ type commandSet struct {
 	startTimes map[*Command]int64
 	// taintStartNs is the start of the open period, or 0 if none of the commands may have read a withheld file.
 	taintStartNs int64
+	// hasOutsideRead is set once a withheld file has been read while no command ran. The invocation then accounts for no unobserved file.
+	hasOutsideRead bool
 	// entryNumbers are those of the entry of kindRunning that covers all the commands, or zero.
 	entryNumbers numberPair
 }
@@ -85,8 +87,12 @@ func (t *Tracker) Close() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.taints != nil && !errors.Is(t.record.err, fs.ErrClosed) {
+		endNs := time.Now().UnixNano()
+		if t.pollReads(); t.running.hasOutsideRead {
+			endNs = t.taints.startNs
+		}
 		_ = t.taints.watches.notifier.Close()
-		t.record.addEntry(entry{kind: kindInvocation, numbers: numberPair{t.taints.startNs, time.Now().UnixNano()}})
+		t.record.addEntry(entry{kind: kindInvocation, numbers: numberPair{t.taints.startNs, endNs}})
 		t.record.flushEntries(false)
 		t.record.closeFiles()
 	}
@@ -125,6 +131,7 @@ func (t *Tracker) updateTaints(update func()) error {
 func (t *Tracker) pollReads() {
 	if t.taints.watches.pollReads() {
 		t.running.markRead()
+		t.running.hasOutsideRead = t.running.hasOutsideRead || len(t.running.startTimes) == 0
 	}
 }
 

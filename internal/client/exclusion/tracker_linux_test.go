@@ -12,6 +12,7 @@ import (
 
 	"allstop/internal/base/filestamp"
 	"allstop/internal/client/exclusion/statetest"
+	"allstop/test/harness/knownbug"
 )
 
 // project has the build directory "out", in which scripts run.
@@ -339,4 +340,63 @@ func TestUnaccountedFileOfASeparateBuildDirectoryIsWithheldUnlessEmpty(t *testin
 		p.startInvocation()
 		p.requireFiles("copy", "observed report.xml ../public")
 	}
+}
+
+// makeConfiguration imitates the files of CMake's generator for Make.
+const makeConfiguration = `mkdir -p CMakeFiles/pkgRedirects CMakeFiles/a.dir; echo >config.h; echo CMAKE_HOME_DIRECTORY:INTERNAL=.. >CMakeCache.txt
+	echo >CMakeFiles/cmake.check_cache; sleep 0.03; echo >CMakeFiles/a.dir/cmake_pch.h.c; echo >CMakeFiles/Makefile.cmake; sleep 0.05; `
+
+func TestNoLaterChangeClearsWhatMakeHasBuilt(t *testing.T) {
+	t.Parallel()
+	for change, sent := range map[string]string{
+		"echo >>CMakeCache.txt": "config.h", "chmod -R g+w .": "", "rm -r CMakeFiles; " + makeConfiguration + "true": "config.h",
+		"rmdir CMakeFiles/pkgRedirects; mkdir CMakeFiles/pkgRedirects; touch CMakeFiles/Makefile.cmake":                                                                 "CMakeFiles/a.dir/cmake_pch.h.c",
+		`mkdir -p .allstop; printf 'allstop exclusions 1\nwatched 0 0 "../key"\nwatched 0 0 "../vendor/licensed/a.c"\naudited %s 0 "."\n' $(date +%s%N) >` + recordName: "",
+	} {
+		p := newProject(t, makeConfiguration+"mkdir -p Testing/Temporary; tee program <../key >Testing/Temporary/LastTest.log; sleep 0.05; "+change)
+		p.requireFiles("program Testing/Temporary/LastTest.log", sent)
+	}
+}
+
+func TestInvocationAccountsForNoFileAfterAReadOutsideItsCommands(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, makeConfiguration+"true")
+	p.runScript("cp ../key program")
+	p.startInvocation()
+	p.requireFiles("program", "../public")
+}
+
+func TestNewRuleWithholdsOutputsDespiteAChmodOfItsFile(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, makeConfiguration+"true")
+	if readBirthNs(p.root) == 0 {
+		t.Skip("the file system records no birth times")
+	}
+	p.runCommand("cp ../public program")
+	p.tracker.Close()
+	p.runScript("echo /public >>../.allstopignore; chmod 600 ../public")
+	p.startInvocation()
+	p.requireFiles("program", "")
+}
+
+// listWithheldEdit edits the source public, and returns it if the scan of a workspace leaves it out.
+func (p *project) listWithheldEdit() []string {
+	p.runScript("echo edit >>../public")
+	return ListWithheldFiles(p.root, []string{p.root + "/public"}, nil)
+}
+
+func TestScanOfAWorkspaceEndsThePeriodOfAKilledClient(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, "")
+	p.beginCommand()
+	p.tracker.Close()
+	require.Empty(t, ListWithheldFiles(p.root, []string{p.root + "/public"}, nil))
+	require.Empty(t, p.listWithheldEdit())
+}
+
+func TestWorkspaceHasASourceThatIsEditedDuringALocalCommand(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, "")
+	defer p.beginCommand()()
+	knownbug.ExpectFailure(t, "workspace-omits-edited-sources", 0, len(p.listWithheldEdit()))
 }

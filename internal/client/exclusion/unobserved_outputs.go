@@ -69,6 +69,10 @@ func (s *taintSet) auditUnobservedRuns(h *history) {
 	if len(a.newPeriods) > 0 || a.hasTaintedConfiguration {
 		s.judgeAllFiles()
 	}
+	if len(h.invocations) == 0 && len(a.graph.Edges) == 0 {
+		// Without kindInvocation, an audit has covered only the outputs of Ninja.
+		a.earliestNs = 0
+	}
 	if a.withholdUnaccountedFiles(); h.directory == s.record.directory {
 		s.ownLog = &a.ninjaFiles
 		s.acceptRuns()
