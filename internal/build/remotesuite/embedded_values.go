@@ -19,12 +19,19 @@ func (m maskedValues) findEmbedded(name, value string) (maskedName string) {
 	for otherName, secret := range m {
 		// Make escapes the assignments in MAKEFLAGS.
 		isAssigned := name == "MAKEFLAGS" && (strings.Contains(" "+value, " "+otherName+"=") || strings.Contains(" "+value, " "+otherName+":="))
-		isContained := strings.Contains(value, secret) && (name == otherName || len(secret) >= minEmbeddedSize && !isPathList(value))
+		isContained := strings.Contains(value, secret) && (name == otherName || len(secret) >= minEmbeddedSize && !isPathList(value) && !isInSearchPath(name, value, secret))
 		if isAssigned || isContained {
 			maskedName = max(maskedName, otherName)
 		}
 	}
 	return maskedName
+}
+
+// isInSearchPath reports whether the variable name is PATH, and has secret only in absolute directories, as the name of an environment or a version.
+func isInSearchPath(name, value, secret string) bool {
+	return name == "PATH" && !slices.ContainsFunc(strings.Split(value, string(os.PathListSeparator)), func(element string) bool {
+		return !path.IsAbs(element) && strings.Contains(element, secret)
+	})
 }
 
 func isPathList(value string) bool {

@@ -23,3 +23,7 @@ func TestMaskedValueIsSentInsideNoOther(t *testing.T) {
 	require.NotContains(t, strings.Join(environment.tools, " "), "secret")
 	require.Contains(t, environment.localReason, "PYTEST_ADDOPTS")
 }
+
+func TestNameOfAnEnvironmentInPathKeepsNoTestLocal(t *testing.T) {
+	require.Empty(t, newNodeEnvironment([]string{"CONDA_DEFAULT_ENV=myproject", "PATH=/opt/conda/envs/myproject/bin:~/.dotnet/tools"}, nil).localReason)
+}
