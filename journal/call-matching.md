@@ -30,8 +30,8 @@ Keeping them all omits a later warning from the same site. So a checkpoint keeps
 Otherwise the safe side is to print. Three tests expected one line where a retry now prints two: from another caller, after a `continue_as` that changes the stack, and at another site after an added checkpoint. The first two were deleted, and the third lost its checkpoint.
 
 That rule [lost lines](bugs/retry-loses-lines-after-later-checkpoint.md) and [repeated others](bugs/retry-prints-lines-twice.md), and was replaced. Within one checkpoint, lines still match by site and text.
-Beyond that, a line matches only while the attempt has printed nothing new, and only the next earlier line with its text [from the same `print`](bugs/retry-omits-line-of-other-call-stack.md), so the log has the attempt's own lines in order. The two deleted tests pass again.
-One exception keeps a test of storage-7: the first line of an attempt is new if it has the site of an earlier line, but a later checkpoint. Text alone was rejected, because it omits the same lines as the rule by site did.
+Beyond that, a line matches only while the attempt has printed nothing new, and only the next earlier line with its text [from the same `print`](bugs/retry-omits-line-of-other-call-stack.md), so the log has the attempt's own lines in order. Across a checkpoint, the attempt must also have repeated a line from the call stack of that earlier one.
+Of the two deleted tests, that for `continue_as` passes again, and [the other](bugs/threads-7.md) only without its checkpoints. Text alone was rejected, because it omits the same lines as the rule by site did.
 
 ## Tests
 

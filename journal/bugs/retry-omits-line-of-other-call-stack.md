@@ -1,6 +1,6 @@
 # retry-omits-line-of-other-call-stack: a retry omitted an equal line of another `print`
 
-Ids: retry-omits-line-of-other-call-stack. Tier 1. Status: fixed
+Ids: retry-omits-line-of-other-call-stack, retry-omits-line-of-shared-helper. Tier 1. Status: fixed
 
 **Found by** a tester of 73a5835b.
 
@@ -10,8 +10,11 @@ Ids: retry-omits-line-of-other-call-stack. Tier 1. Status: fixed
 
 **Fix.** The line must also come from the same call of `print`; only its callers may differ.
 
-If both notices go through one helper and no new line precedes the second, the log still has one. That program looks like the batch of `TestRetryPrintsNoLineAgainFromAnotherCaller`, for which one line is right ([storage-7](storage-7.md) has the argument). The log then has every line of the last attempt.
+The tester then sent both notices through one helper, and the line was lost again. A line of an earlier checkpoint now matches only if the attempt has already repeated one from that call stack.
+The price is [threads-7](threads-7.md) after a checkpoint, which looks the same and needs the other answer; printing is the safe side.
 
-**Test.** `TestRetryPrintsAnEqualFirstLineOfAnotherPrint`.
+Within one checkpoint, two equal notices through one helper still count as one if no new line precedes the second. That looks like [the batch](retry-prints-lines-twice.md) for which one line is right.
+
+**Test.** `TestRetryPrintsAnEqualFirstLineOfAnotherPrint`, `TestRetryPrintsAnEqualLineThroughAHelperAfterACheckpoint`.
 
 **Cost.** A retry that prints a batch through another `print` repeats it, as in e8326789.

@@ -8,8 +8,8 @@ Ids: retry-prints-lines-twice. Tier 3. Status: fixed
 
 **Cause.** Lines matched only by call stack and checkpoint.
 
-**Fix.** While an attempt has printed nothing new, a line also matches the next earlier line with its text from the same `print`, whatever its callers and checkpoints are. The log then has all lines of the attempt in their order. [Call matching](../call-matching.md#lines) has the rule.
+**Fix.** While an attempt has printed nothing new, a line also matches the next earlier line with its text from the same `print`, whatever its callers are. The log then has all lines of the attempt in their order. [Call matching](../call-matching.md#lines) has the rule.
 
-**Test.** The restored `TestRetryPrintsNoLineAgainFromAnotherCaller` and `TestRetryWithAnEarlierContinueAsPrintsEachLineOnce`.
+**Test.** `TestRetryPrintsNoLineAgainFromAnotherCaller`, and the restored `TestRetryWithAnEarlierContinueAsPrintsEachLineOnce`. The deleted test of threads-7 also saved checkpoints, and is back as an expected failure.
 
 **Cost.** 16 bytes for each earlier line, until the attempt prints a new one.

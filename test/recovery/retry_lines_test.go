@@ -1,13 +1,16 @@
 package recovery_test
 
 import (
+	"fmt"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
+	"allstop/test/harness/knownbug"
 )
 
 // listLinesAfterRetry runs the function compile of source with one retry, and returns the log lines that begin with "line_".
@@ -113,8 +116,8 @@ def compile():
 `))
 }
 
-func TestRetryPrintsNoLineAgainFromAnotherCaller(t *testing.T) {
-	require.Equal(t, []string{"line_0", "line_1", "line_2"}, listLinesAfterRetry(t, `
+// batchProgram prints its lines in a loop in the first attempt. The second runs %s there instead, and prints them afterwards.
+const batchProgram = `
 def print_batch(batch):
     for text in batch:
         print(text)
@@ -122,15 +125,42 @@ def print_batch(batch):
 def compile():
     attempt, batch = count_attempts(), []
     for index in range(3):
-        batch.append("line_%d" % index)
+        batch.append("line_" + str(index))
         if attempt == 1:
             print_batch(batch)
         else:
-            save_checkpoint()
+            %s
     print_batch(batch)
     if attempt == 1:
         fail("transient failure")
-`))
+`
+
+func TestRetryPrintsNoLineAgainFromAnotherCaller(t *testing.T) {
+	require.Equal(t, []string{"line_0", "line_1", "line_2"}, listLinesAfterRetry(t, fmt.Sprintf(batchProgram, "pass")))
+}
+
+func TestRetryPrintsNoLineAgainFromAnotherCallerAfterACheckpoint(t *testing.T) {
+	lines := listLinesAfterRetry(t, fmt.Sprintf(batchProgram, "save_checkpoint()"))
+	require.Equal(t, []string{"line_0", "line_1", "line_2"}, lines[:3])
+	knownbug.ExpectFailure(t, "threads-7", []string{"line_0", "line_1", "line_2"}, lines)
+}
+
+func TestRetryPrintsAnEqualLineThroughAHelperAfterACheckpoint(t *testing.T) {
+	for name, statement := range map[string]string{"first line": "pass", "after a repeated line": `warn("line_begin")`} {
+		t.Run(name, func(t *testing.T) {
+			lines := listLinesAfterRetry(t, `
+def warn(text): print(text)
+def fetch_library(): warn("line_unsigned")
+def compile():
+    `+statement+`
+    if count_attempts() == 1:
+        warn("line_unsigned")
+        fail("transient failure")
+    continue_as(fetch_library)
+`)
+			require.Equal(t, []string{"line_unsigned", "line_unsigned"}, slices.DeleteFunc(lines, func(line string) bool { return line == "line_begin" }))
+		})
+	}
 }
 
 func TestRetryPrintsTheLinesOfLaterCheckpoints(t *testing.T) {

@@ -1481,8 +1481,8 @@ type PrintedSequence struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Sites  []uint64               `protobuf:"fixed64,1,rep,packed,name=sites" json:"sites,omitempty"`
 	Hashes []uint64               `protobuf:"fixed64,2,rep,packed,name=hashes" json:"hashes,omitempty"`
-	// Set once the attempt has repeated a line.
-	IsRepeating   bool `protobuf:"varint,3,opt,name=is_repeating,json=isRepeating" json:"is_repeating,omitempty"`
+	// The sites of the earlier lines that the attempt has repeated.
+	RepeatedSites map[uint64]bool `protobuf:"bytes,3,rep,name=repeated_sites,json=repeatedSites" json:"repeated_sites,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1531,11 +1531,11 @@ func (x *PrintedSequence) GetHashes() []uint64 {
 	return nil
 }
 
-func (x *PrintedSequence) GetIsRepeating() bool {
+func (x *PrintedSequence) GetRepeatedSites() map[uint64]bool {
 	if x != nil {
-		return x.IsRepeating
+		return x.RepeatedSites
 	}
-	return false
+	return nil
 }
 
 // Channel is a sender's state for one receiver.
@@ -3127,11 +3127,14 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\reffect_offset\x18\x03 \x01(\x04R\feffectOffset\x12#\n" +
 	"\rmessage_count\x18\x04 \x01(\x04R\fmessageCountJ\x04\b\x14\x10\x17\",\n" +
 	"\fPrintedLines\x12\x16\n" +
-	"\x06hashes\x18\x01 \x03(\x06R\x06hashesJ\x04\b\x02\x10\x03\"b\n" +
+	"\x06hashes\x18\x01 \x03(\x06R\x06hashesJ\x04\b\x02\x10\x03\"\xd8\x01\n" +
 	"\x0fPrintedSequence\x12\x14\n" +
 	"\x05sites\x18\x01 \x03(\x06R\x05sites\x12\x16\n" +
-	"\x06hashes\x18\x02 \x03(\x06R\x06hashes\x12!\n" +
-	"\fis_repeating\x18\x03 \x01(\bR\visRepeating\"P\n" +
+	"\x06hashes\x18\x02 \x03(\x06R\x06hashes\x12U\n" +
+	"\x0erepeated_sites\x18\x03 \x03(\v2..allstop.v1.PrintedSequence.RepeatedSitesEntryR\rrepeatedSites\x1a@\n" +
+	"\x12RepeatedSitesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"P\n" +
 	"\aChannel\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12)\n" +
 	"\x10outstanding_size\x18\x02 \x01(\x04R\x0foutstandingSize\"\x86\x02\n" +
@@ -3311,7 +3314,7 @@ func file_allstop_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_allstop_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_allstop_v1_shard_proto_goTypes = []any{
 	(Operation)(0),            // 0: allstop.v1.Operation
 	(SpillRecord_Log)(0),      // 1: allstop.v1.SpillRecord.Log
@@ -3347,125 +3350,127 @@ var file_allstop_v1_shard_proto_goTypes = []any{
 	nil,                       // 31: allstop.v1.ThreadImage.UncreditedEntry
 	nil,                       // 32: allstop.v1.ThreadImage.AcceptedSequencesEntry
 	nil,                       // 33: allstop.v1.ThreadImage.RequiredCreditsEntry
-	nil,                       // 34: allstop.v1.ShardImage.ForwardsEntry
-	nil,                       // 35: allstop.v1.ShardImage.PassCountsEntry
-	nil,                       // 36: allstop.v1.ShardImage.AnsweredPassCountsEntry
-	nil,                       // 37: allstop.v1.ShardImage.SatisfiedPassCountsEntry
-	(*ArtifactRef)(nil),       // 38: allstop.v1.ArtifactRef
-	(*ThreadRef)(nil),         // 39: allstop.v1.ThreadRef
-	(*Value)(nil),             // 40: allstop.v1.Value
-	(*ThreadResult)(nil),      // 41: allstop.v1.ThreadResult
-	(*LogEntryRef)(nil),       // 42: allstop.v1.LogEntryRef
-	(*ThreadInfo)(nil),        // 43: allstop.v1.ThreadInfo
-	(*Entry)(nil),             // 44: allstop.v1.Entry
-	(*TieredLog)(nil),         // 45: allstop.v1.TieredLog
-	(*ExecutionPoint)(nil),    // 46: allstop.v1.ExecutionPoint
-	(*Hit)(nil),               // 47: allstop.v1.Hit
-	(*NativeCrash)(nil),       // 48: allstop.v1.NativeCrash
-	(Activity)(0),             // 49: allstop.v1.Activity
-	(*LogLine)(nil),           // 50: allstop.v1.LogLine
-	(*Request)(nil),           // 51: allstop.v1.Request
-	(*Outcome)(nil),           // 52: allstop.v1.Outcome
-	(*ThreadRecording)(nil),   // 53: allstop.v1.ThreadRecording
-	(*SpanBatch)(nil),         // 54: allstop.v1.SpanBatch
-	(*RecordingArchive)(nil),  // 55: allstop.v1.RecordingArchive
+	nil,                       // 34: allstop.v1.PrintedSequence.RepeatedSitesEntry
+	nil,                       // 35: allstop.v1.ShardImage.ForwardsEntry
+	nil,                       // 36: allstop.v1.ShardImage.PassCountsEntry
+	nil,                       // 37: allstop.v1.ShardImage.AnsweredPassCountsEntry
+	nil,                       // 38: allstop.v1.ShardImage.SatisfiedPassCountsEntry
+	(*ArtifactRef)(nil),       // 39: allstop.v1.ArtifactRef
+	(*ThreadRef)(nil),         // 40: allstop.v1.ThreadRef
+	(*Value)(nil),             // 41: allstop.v1.Value
+	(*ThreadResult)(nil),      // 42: allstop.v1.ThreadResult
+	(*LogEntryRef)(nil),       // 43: allstop.v1.LogEntryRef
+	(*ThreadInfo)(nil),        // 44: allstop.v1.ThreadInfo
+	(*Entry)(nil),             // 45: allstop.v1.Entry
+	(*TieredLog)(nil),         // 46: allstop.v1.TieredLog
+	(*ExecutionPoint)(nil),    // 47: allstop.v1.ExecutionPoint
+	(*Hit)(nil),               // 48: allstop.v1.Hit
+	(*NativeCrash)(nil),       // 49: allstop.v1.NativeCrash
+	(Activity)(0),             // 50: allstop.v1.Activity
+	(*LogLine)(nil),           // 51: allstop.v1.LogLine
+	(*Request)(nil),           // 52: allstop.v1.Request
+	(*Outcome)(nil),           // 53: allstop.v1.Outcome
+	(*ThreadRecording)(nil),   // 54: allstop.v1.ThreadRecording
+	(*SpanBatch)(nil),         // 55: allstop.v1.SpanBatch
+	(*RecordingArchive)(nil),  // 56: allstop.v1.RecordingArchive
 }
 var file_allstop_v1_shard_proto_depIdxs = []int32{
-	38, // 0: allstop.v1.RegenerateRequest.artifact:type_name -> allstop.v1.ArtifactRef
+	39, // 0: allstop.v1.RegenerateRequest.artifact:type_name -> allstop.v1.ArtifactRef
 	4,  // 1: allstop.v1.EnvelopeBatch.envelopes:type_name -> allstop.v1.Envelope
 	5,  // 2: allstop.v1.Envelope.message:type_name -> allstop.v1.ThreadMessage
 	8,  // 3: allstop.v1.Envelope.spawn:type_name -> allstop.v1.ThreadImage
 	6,  // 4: allstop.v1.Envelope.result:type_name -> allstop.v1.ResultEntry
 	7,  // 5: allstop.v1.Envelope.credit:type_name -> allstop.v1.Credit
-	39, // 6: allstop.v1.Envelope.forwarded_watch:type_name -> allstop.v1.ThreadRef
-	39, // 7: allstop.v1.ThreadMessage.from:type_name -> allstop.v1.ThreadRef
-	40, // 8: allstop.v1.ThreadMessage.value:type_name -> allstop.v1.Value
-	41, // 9: allstop.v1.ResultEntry.result:type_name -> allstop.v1.ThreadResult
-	42, // 10: allstop.v1.ResultEntry.ref:type_name -> allstop.v1.LogEntryRef
-	43, // 11: allstop.v1.ThreadImage.info:type_name -> allstop.v1.ThreadInfo
-	44, // 12: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
-	45, // 13: allstop.v1.ThreadImage.history:type_name -> allstop.v1.TieredLog
+	40, // 6: allstop.v1.Envelope.forwarded_watch:type_name -> allstop.v1.ThreadRef
+	40, // 7: allstop.v1.ThreadMessage.from:type_name -> allstop.v1.ThreadRef
+	41, // 8: allstop.v1.ThreadMessage.value:type_name -> allstop.v1.Value
+	42, // 9: allstop.v1.ResultEntry.result:type_name -> allstop.v1.ThreadResult
+	43, // 10: allstop.v1.ResultEntry.ref:type_name -> allstop.v1.LogEntryRef
+	44, // 11: allstop.v1.ThreadImage.info:type_name -> allstop.v1.ThreadInfo
+	45, // 12: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
+	46, // 13: allstop.v1.ThreadImage.history:type_name -> allstop.v1.TieredLog
 	13, // 14: allstop.v1.ThreadImage.redo:type_name -> allstop.v1.Redo
 	29, // 15: allstop.v1.ThreadImage.printed:type_name -> allstop.v1.ThreadImage.PrintedEntry
 	15, // 16: allstop.v1.ThreadImage.printed_sequence:type_name -> allstop.v1.PrintedSequence
-	46, // 17: allstop.v1.ThreadImage.position:type_name -> allstop.v1.ExecutionPoint
+	47, // 17: allstop.v1.ThreadImage.position:type_name -> allstop.v1.ExecutionPoint
 	9,  // 18: allstop.v1.ThreadImage.wait:type_name -> allstop.v1.ThreadWait
-	46, // 19: allstop.v1.ThreadImage.checkpoint_position:type_name -> allstop.v1.ExecutionPoint
+	47, // 19: allstop.v1.ThreadImage.checkpoint_position:type_name -> allstop.v1.ExecutionPoint
 	5,  // 20: allstop.v1.ThreadImage.mailbox:type_name -> allstop.v1.ThreadMessage
 	30, // 21: allstop.v1.ThreadImage.channels:type_name -> allstop.v1.ThreadImage.ChannelsEntry
 	31, // 22: allstop.v1.ThreadImage.uncredited:type_name -> allstop.v1.ThreadImage.UncreditedEntry
 	0,  // 23: allstop.v1.ThreadImage.open_client_call:type_name -> allstop.v1.Operation
-	47, // 24: allstop.v1.ThreadImage.unconsumed_hit:type_name -> allstop.v1.Hit
+	48, // 24: allstop.v1.ThreadImage.unconsumed_hit:type_name -> allstop.v1.Hit
 	11, // 25: allstop.v1.ThreadImage.passes:type_name -> allstop.v1.BreakpointPass
-	48, // 26: allstop.v1.ThreadImage.shown_crashes:type_name -> allstop.v1.NativeCrash
+	49, // 26: allstop.v1.ThreadImage.shown_crashes:type_name -> allstop.v1.NativeCrash
 	32, // 27: allstop.v1.ThreadImage.accepted_sequences:type_name -> allstop.v1.ThreadImage.AcceptedSequencesEntry
 	33, // 28: allstop.v1.ThreadImage.required_credits:type_name -> allstop.v1.ThreadImage.RequiredCreditsEntry
-	49, // 29: allstop.v1.ThreadWait.activity:type_name -> allstop.v1.Activity
-	46, // 30: allstop.v1.PositionRecord.position:type_name -> allstop.v1.ExecutionPoint
+	50, // 29: allstop.v1.ThreadWait.activity:type_name -> allstop.v1.Activity
+	47, // 30: allstop.v1.PositionRecord.position:type_name -> allstop.v1.ExecutionPoint
 	9,  // 31: allstop.v1.PositionRecord.wait:type_name -> allstop.v1.ThreadWait
 	11, // 32: allstop.v1.PassRecord.pass:type_name -> allstop.v1.BreakpointPass
-	50, // 33: allstop.v1.PassRecord.line:type_name -> allstop.v1.LogLine
-	45, // 34: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
-	0,  // 35: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
-	51, // 36: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
-	52, // 37: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
-	5,  // 38: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
-	20, // 39: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
-	21, // 40: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
-	23, // 41: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
-	24, // 42: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
-	41, // 43: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
-	25, // 44: allstop.v1.Record.attempt:type_name -> allstop.v1.AttemptRecord
-	39, // 45: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
-	8,  // 46: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
-	10, // 47: allstop.v1.Record.trap:type_name -> allstop.v1.PositionRecord
-	10, // 48: allstop.v1.Record.position:type_name -> allstop.v1.PositionRecord
-	22, // 49: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
-	0,  // 50: allstop.v1.Record.client_call:type_name -> allstop.v1.Operation
-	12, // 51: allstop.v1.Record.pass:type_name -> allstop.v1.PassRecord
-	48, // 52: allstop.v1.Record.shown_crash:type_name -> allstop.v1.NativeCrash
-	19, // 53: allstop.v1.Record.publication:type_name -> allstop.v1.PublicationRecord
-	47, // 54: allstop.v1.Record.hit:type_name -> allstop.v1.Hit
-	53, // 55: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
-	54, // 56: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
-	0,  // 57: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
-	51, // 58: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
-	52, // 59: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
-	8,  // 60: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
-	50, // 61: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
-	46, // 62: allstop.v1.CallRecord.position:type_name -> allstop.v1.ExecutionPoint
-	17, // 63: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
-	46, // 64: allstop.v1.RedoRecord.position:type_name -> allstop.v1.ExecutionPoint
-	1,  // 65: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
-	45, // 66: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
-	4,  // 67: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
-	13, // 68: allstop.v1.AttemptRecord.redo:type_name -> allstop.v1.Redo
-	5,  // 69: allstop.v1.AttemptRecord.returned:type_name -> allstop.v1.ThreadMessage
-	15, // 70: allstop.v1.AttemptRecord.printed:type_name -> allstop.v1.PrintedSequence
-	8,  // 71: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
-	45, // 72: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
-	41, // 73: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
-	39, // 74: allstop.v1.ShardImage.forwarded_watches:type_name -> allstop.v1.ThreadRef
-	27, // 75: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
-	50, // 76: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
-	54, // 77: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
-	45, // 78: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
-	28, // 79: allstop.v1.ShardImage.lineage_offsets:type_name -> allstop.v1.LineageOffset
-	55, // 80: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
-	34, // 81: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
-	35, // 82: allstop.v1.ShardImage.pass_counts:type_name -> allstop.v1.ShardImage.PassCountsEntry
-	36, // 83: allstop.v1.ShardImage.answered_pass_counts:type_name -> allstop.v1.ShardImage.AnsweredPassCountsEntry
-	37, // 84: allstop.v1.ShardImage.satisfied_pass_counts:type_name -> allstop.v1.ShardImage.SatisfiedPassCountsEntry
-	4,  // 85: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
-	14, // 86: allstop.v1.ThreadImage.PrintedEntry.value:type_name -> allstop.v1.PrintedLines
-	16, // 87: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
-	2,  // 88: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
-	38, // 89: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
-	89, // [89:90] is the sub-list for method output_type
-	88, // [88:89] is the sub-list for method input_type
-	88, // [88:88] is the sub-list for extension type_name
-	88, // [88:88] is the sub-list for extension extendee
-	0,  // [0:88] is the sub-list for field type_name
+	51, // 33: allstop.v1.PassRecord.line:type_name -> allstop.v1.LogLine
+	46, // 34: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
+	34, // 35: allstop.v1.PrintedSequence.repeated_sites:type_name -> allstop.v1.PrintedSequence.RepeatedSitesEntry
+	0,  // 36: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
+	52, // 37: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
+	53, // 38: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
+	5,  // 39: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
+	20, // 40: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
+	21, // 41: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
+	23, // 42: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
+	24, // 43: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
+	42, // 44: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
+	25, // 45: allstop.v1.Record.attempt:type_name -> allstop.v1.AttemptRecord
+	40, // 46: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
+	8,  // 47: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
+	10, // 48: allstop.v1.Record.trap:type_name -> allstop.v1.PositionRecord
+	10, // 49: allstop.v1.Record.position:type_name -> allstop.v1.PositionRecord
+	22, // 50: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
+	0,  // 51: allstop.v1.Record.client_call:type_name -> allstop.v1.Operation
+	12, // 52: allstop.v1.Record.pass:type_name -> allstop.v1.PassRecord
+	49, // 53: allstop.v1.Record.shown_crash:type_name -> allstop.v1.NativeCrash
+	19, // 54: allstop.v1.Record.publication:type_name -> allstop.v1.PublicationRecord
+	48, // 55: allstop.v1.Record.hit:type_name -> allstop.v1.Hit
+	54, // 56: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
+	55, // 57: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
+	0,  // 58: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
+	52, // 59: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
+	53, // 60: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
+	8,  // 61: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
+	51, // 62: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
+	47, // 63: allstop.v1.CallRecord.position:type_name -> allstop.v1.ExecutionPoint
+	17, // 64: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
+	47, // 65: allstop.v1.RedoRecord.position:type_name -> allstop.v1.ExecutionPoint
+	1,  // 66: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
+	46, // 67: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
+	4,  // 68: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
+	13, // 69: allstop.v1.AttemptRecord.redo:type_name -> allstop.v1.Redo
+	5,  // 70: allstop.v1.AttemptRecord.returned:type_name -> allstop.v1.ThreadMessage
+	15, // 71: allstop.v1.AttemptRecord.printed:type_name -> allstop.v1.PrintedSequence
+	8,  // 72: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
+	46, // 73: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
+	42, // 74: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
+	40, // 75: allstop.v1.ShardImage.forwarded_watches:type_name -> allstop.v1.ThreadRef
+	27, // 76: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
+	51, // 77: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
+	55, // 78: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
+	46, // 79: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
+	28, // 80: allstop.v1.ShardImage.lineage_offsets:type_name -> allstop.v1.LineageOffset
+	56, // 81: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
+	35, // 82: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
+	36, // 83: allstop.v1.ShardImage.pass_counts:type_name -> allstop.v1.ShardImage.PassCountsEntry
+	37, // 84: allstop.v1.ShardImage.answered_pass_counts:type_name -> allstop.v1.ShardImage.AnsweredPassCountsEntry
+	38, // 85: allstop.v1.ShardImage.satisfied_pass_counts:type_name -> allstop.v1.ShardImage.SatisfiedPassCountsEntry
+	4,  // 86: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
+	14, // 87: allstop.v1.ThreadImage.PrintedEntry.value:type_name -> allstop.v1.PrintedLines
+	16, // 88: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
+	2,  // 89: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
+	39, // 90: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
+	90, // [90:91] is the sub-list for method output_type
+	89, // [89:90] is the sub-list for method input_type
+	89, // [89:89] is the sub-list for extension type_name
+	89, // [89:89] is the sub-list for extension extendee
+	0,  // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_shard_proto_init() }
@@ -3520,7 +3525,7 @@ func file_allstop_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_shard_proto_rawDesc), len(file_allstop_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -397,7 +397,6 @@ func (m *PrintedSequence) CloneVT() *PrintedSequence {
 		return (*PrintedSequence)(nil)
 	}
 	r := new(PrintedSequence)
-	r.IsRepeating = m.IsRepeating
 	if rhs := m.Sites; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -407,6 +406,13 @@ func (m *PrintedSequence) CloneVT() *PrintedSequence {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Hashes = tmpContainer
+	}
+	if rhs := m.RepeatedSites; rhs != nil {
+		tmpContainer := make(map[uint64]bool, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v
+		}
+		r.RepeatedSites = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1158,8 +1164,17 @@ func (this *PrintedSequence) EqualVT(that *PrintedSequence) bool {
 			return false
 		}
 	}
-	if this.IsRepeating != that.IsRepeating {
+	if len(this.RepeatedSites) != len(that.RepeatedSites) {
 		return false
+	}
+	for i, vx := range this.RepeatedSites {
+		vy, ok := that.RepeatedSites[i]
+		if !ok {
+			return false
+		}
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }

@@ -13,7 +13,8 @@ import (
 //   - It has the same checkpoint, site and text, and the same occurrence among those. ThreadImage.printed is the
 //     multiset of those that the present attempt has not repeated.
 //   - The attempt has printed nothing new so far, and the same text from the same expression follows in the earlier lines, which
-//     ThreadImage.printed_sequence has. The log then has all lines of the attempt in their order, whatever its callers and checkpoints are.
+//     ThreadImage.printed_sequence has. Its callers may differ. A later checkpoint keeps only the earlier lines of the
+//     sites from which the attempt has already repeated one, as in a loop. Any other equal line may be news, and is printed.
 
 // HashLine returns the HistoryStep.text_hash of a line or warning. expression identifies the call of print or run_command in its function.
 func HashLine(expression uint64, text []byte) uint64 {
@@ -31,10 +32,12 @@ func IsLineRepeated(thread *pb.ThreadImage, site, hash uint64) bool {
 // findInSequence returns the index in the thread's printed_sequence of the line that a line with hash at site repeats, or -1.
 func findInSequence(thread *pb.ThreadImage, site, hash uint64) int {
 	sequence := thread.PrintedSequence
-	hasSiteMatch := slices.Contains(thread.Printed[site].GetHashes(), hash)
+	isOfCheckpoint := func(site uint64) bool { return slices.Contains(thread.Printed[site].GetHashes(), hash) }
+	hasSiteMatch := isOfCheckpoint(site)
 	for index, earlierHash := range sequence.GetHashes() {
-		// An attempt whose first line has the site of an earlier one, but a later checkpoint, is in a later iteration of a loop.
-		if isSameSite := sequence.Sites[index] == site; earlierHash == hash && (isSameSite == hasSiteMatch || isSameSite && sequence.IsRepeating) {
+		switch earlierSite := sequence.Sites[index]; {
+		case earlierHash != hash, hasSiteMatch && earlierSite != site:
+		case isOfCheckpoint(earlierSite), sequence.RepeatedSites[earlierSite]:
 			return index
 		}
 	}
@@ -60,7 +63,11 @@ func removePrintedHash(thread *pb.ThreadImage, call *pb.CallRecord) bool {
 	site, sequenceIndex := call.Site, findInSequence(thread, call.Site, call.TextHash)
 	if sequence := thread.PrintedSequence; sequenceIndex >= 0 {
 		site = sequence.Sites[sequenceIndex]
-		sequence.Sites, sequence.Hashes, sequence.IsRepeating = sequence.Sites[sequenceIndex+1:], sequence.Hashes[sequenceIndex+1:], true
+		sequence.Sites, sequence.Hashes = sequence.Sites[sequenceIndex+1:], sequence.Hashes[sequenceIndex+1:]
+		if sequence.RepeatedSites == nil {
+			sequence.RepeatedSites = map[uint64]bool{}
+		}
+		sequence.RepeatedSites[site] = true
 	}
 	lines := thread.Printed[site]
 	index := slices.Index(lines.GetHashes(), call.TextHash)
