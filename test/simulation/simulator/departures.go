@@ -100,24 +100,25 @@ func (b *build) checkHandover(previous, revision *debugger.Stop) {
 	if !b.pool.isDepartureAlone {
 		return
 	}
+	unreachable := map[uint32]bool{}
 	for _, thread := range revision.ListThreads(debugger.Filter{}) {
 		if thread.State == pb.ThreadState_THREAD_STATE_LOST && thread.Node != ids.ClientNode {
 			reportViolation("P3 lost in a handover", "%s on %s is lost, and no node has failed", thread.Name, thread.Node)
 		}
 		if thread.State == pb.ThreadState_THREAD_STATE_UNREACHABLE {
 			// The retransmissions after a short partition can take that long.
-			previous = nil
+			unreachable[thread.ID] = true
 		}
 	}
 	if previous == nil || !previous.GetSnapshot().Complete || previous.GetSnapshot().Epoch != revision.GetSnapshot().Epoch {
 		return
 	}
 	counts["check: revision of a handover"]++
-	if expected, actual := describeWithoutNodes(previous), describeWithoutNodes(revision); !slices.Equal(expected, actual) {
+	if expected, actual := describeWithoutNodes(previous, unreachable), describeWithoutNodes(revision, unreachable); !slices.Equal(expected, actual) {
 		reportViolation("P1 handover changed a thread", "%q became %q", expected, actual)
 	}
 	for _, thread := range revision.ListThreads(debugger.Filter{}) {
-		if before, err := previous.GetThread(thread.ID); err == nil && thread.Node != ids.ClientNode {
+		if before, err := previous.GetThread(thread.ID); err == nil && thread.Node != ids.ClientNode && !unreachable[thread.ID] {
 			if hasMovedCommand := thread.Node != before.Node && thread.Activity == pb.Activity_ACTIVITY_COMMAND; thread.WaitsForSlot != (before.WaitsForSlot || hasMovedCommand) {
 				reportViolation("P1 handover changed a thread", "%s on %s had WaitsForSlot %t, and on %s has %t", thread.Name, before.Node, before.WaitsForSlot, thread.Node, thread.WaitsForSlot)
 			}
@@ -125,13 +126,18 @@ func (b *build) checkHandover(previous, revision *debugger.Stop) {
 	}
 }
 
-func describeWithoutNodes(revision *debugger.Stop) (descriptions []string) {
+// describeWithoutNodes omits the unreachable threads. If there are any, it also omits the pending counts, which include the messages that their nodes hold.
+func describeWithoutNodes(revision *debugger.Stop, unreachable map[uint32]bool) (descriptions []string) {
 	snapshot := revision.GetSnapshot()
 	for _, thread := range snapshot.Threads {
-		if snapshot.Nodes[thread.Node].Name == ids.ClientNode {
+		if snapshot.Nodes[thread.Node].Name == ids.ClientNode || unreachable[thread.Info.Id] {
 			continue
 		}
-		descriptions = append(descriptions, fmt.Sprint(thread.Info.Name, thread.State, thread.Activity, thread.Hit, thread.Attempt, thread.PendingCount, snapshot.Stacks[thread.Stack].Frames))
+		pendingCount := thread.PendingCount
+		if len(unreachable) > 0 {
+			pendingCount = 0
+		}
+		descriptions = append(descriptions, fmt.Sprint(thread.Info.Name, thread.State, thread.Activity, thread.Hit, thread.Attempt, pendingCount, snapshot.Stacks[thread.Stack].Frames))
 	}
 	return descriptions
 }
