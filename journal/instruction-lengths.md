@@ -15,3 +15,10 @@ The tests compare length, branches and operands relative to `rip` with `objdump`
 
 As a check of the whole follower, 226 of GoogleTest's own tests, with its death tests, were built with `g++ -O3 -march=native -fcf-protection`. With logpoints on 600 random lines and seven functions of the C library, they gave the same verdicts as without, in two runs of about 280,000 hits.
 The first took 204 s and the second 116 s, after the line queries of a module had begun to share their tables; the load of the host differed too.
+
+**Cost** of all changes to the follower since e8326789, alternating, on four cores of a host with a load average of 190 to 290. The noise exceeds any difference.
+
+| Benchmark | Before | After |
+|---|---|---|
+| `BenchmarkFalseCondition`, µs | 53, 68, 78 | 203, 78, 56 |
+| `BenchmarkCommand` with a breakpoint, ms | 85, 20, 15 | 38, 15, 18 |

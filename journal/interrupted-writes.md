@@ -61,3 +61,10 @@ Two wrong guesses failed the test. A thread that is traced only for its continua
 One case stays unseen: an ignored signal for a process wakes one thread, and another takes it first. The first then has no stop.
 
 The test is `TestStopsAndYieldsShortenNoTransfer`.
+
+**Cost.** `BenchmarkFreeze` with one busy command gave these medians in ms, alternating, on four cores of a host with a load average of 190 to 290. The noise exceeds any difference.
+
+| Freezer | Before | After |
+|---|---|---|
+| cgroup | 1.46, 1.96, 1.43 | 1.98, 1.41, 1.16 |
+| signal | 3.14, 3.55, 3.31 | 4.21, 3.22, 2.57 |

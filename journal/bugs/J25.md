@@ -9,4 +9,4 @@ Ids: J25. Tier 1. Status: partly fixed (not for code without symbols)
 
 **Fix.** A symbol with a size does too. Code with neither, such as that of a JIT compiler, is still not searched: a trap in the middle of an instruction would be worse.
 
-**Test.** `TestTrapsLeaveUnusualProgramsUnchanged/block_without_frames` (internal/exec/breakpoints).
+**Test.** `TestTrapsLeaveUnusualProgramsUnchanged/block_without_frames`, and the expected failure `TestTrapKeepsAMaskThatGeneratedCodeHasSet` (internal/exec/breakpoints).

@@ -7,6 +7,6 @@ Ids: step-skips-method-behind-thunk. Tier 3. Status: fixed
 
 **Cause.** The thunk counted as a function without lines.
 
-**Fix.** It counts as a trampoline, like an entry of the PLT.
+**Fix.** It counts as a trampoline, like an entry of the PLT. So does the thunk for a covariant result, which has lines and calls its method.
 
 **Test.** `TestStepEntersAMethodThroughItsThunk` (internal/exec/breakpoints).

@@ -22,8 +22,10 @@ type Position struct {
 	// Bounds are those of the row of the line table. In a trampoline, they are those of its code.
 	Bounds      [2]uint64
 	IsStatement bool
-	// IsTrampoline is set in a procedure linkage table and in the dynamic linker.
+	// IsTrampoline is set in a procedure linkage table, in a thunk and in the dynamic linker.
 	IsTrampoline bool
+	// CallsTarget is set for a trampoline that leaves by a call.
+	CallsTarget bool
 	// EntryAddress and BodyAddress are the bounds of the function's prologue. They are 0 if Frames is empty.
 	EntryAddress, BodyAddress uint64
 	// Caller is nil if the frame has none that can be found. Its Mapping is not set.

@@ -76,8 +76,10 @@ func (u *Unwinder) LocatePosition(query PositionQuery, memory io.ReaderAt, file,
 		return result
 	}
 	if result.Bounds, result.IsTrampoline = position.module.findTrampoline(position.address); !result.IsTrampoline {
-		if u.describeSource(position, &result); len(result.Frames) == 0 {
-			result.Bounds, result.IsTrampoline = position.module.findThunk(position.address)
+		u.describeSource(position, &result)
+		// The thunk for a covariant result calls its method, and can have lines.
+		if bounds, isThunk, isForwarding := position.module.findThunk(position.address); isThunk && len(result.Frames) == 0 || isForwarding && position.address == bounds[0] {
+			result.Bounds, result.IsTrampoline, result.CallsTarget = bounds, true, isForwarding
 		}
 	}
 	for _, known := range []*uint64{&result.Bounds[0], &result.Bounds[1], &result.EntryAddress, &result.BodyAddress} {

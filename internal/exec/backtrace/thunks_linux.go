@@ -16,14 +16,28 @@ import (
 // thunkPattern matches the start of the symbol of a thunk, after which that of its method goes on from "_Z".
 var thunkPattern = regexp.MustCompile(`^_ZT(c[hv](n?\d+_)+)?[hv](n?\d+_)+`)
 
-// findThunk returns the addresses of the thunk that contains address.
-func (m *module) findThunk(address uint64) (bounds [2]uint64, isFound bool) {
+// findThunk returns the addresses of the thunk that contains address. isForwarding is set if that branches directly to its method, or to another thunk of it.
+func (m *module) findThunk(address uint64) (bounds [2]uint64, isFound, isForwarding bool) {
 	for _, symbol := range m.findNearestFunctions(address) {
 		if address-symbol.Value < symbol.Size && thunkPattern.Match(m.getSymbols().getName(symbol)) {
-			return [2]uint64{symbol.Value, symbol.Value + symbol.Size}, true
+			direct, _ := m.listBranchTargets(symbol)
+			return [2]uint64{symbol.Value, symbol.Value + symbol.Size}, true, slices.ContainsFunc(direct, func(target uint64) bool { return m.isCodeOfMethod(target, symbol) })
 		}
 	}
-	return bounds, false
+	return bounds, false, false
+}
+
+// getMethodName returns the symbol of the method of a thunk, and that of any other function itself.
+func (t symbolTable) getMethodName(function elf.Sym64) []byte {
+	return thunkPattern.ReplaceAll(t.getName(function), []byte("_Z"))
+}
+
+// isCodeOfMethod reports whether address is in the method of thunk, or in any thunk of that. With a covariant result, one thunk jumps to another.
+func (m *module) isCodeOfMethod(address uint64, thunk elf.Sym64) bool {
+	table := m.getSymbols()
+	return slices.ContainsFunc(m.findNearestFunctions(address), func(function elf.Sym64) bool {
+		return bytes.Equal(table.getMethodName(function), table.getMethodName(thunk))
+	})
 }
 
 // listBranchTargets returns the addresses outside function to which it jumps or calls. A branch through the global offset table gives that of its entry.
@@ -62,7 +76,7 @@ func (s *siteSearch) addThunks(identifier []byte) {
 		if !thunkPattern.Match(name) || fragmentPattern.Match(name) || hasSite(thunk) {
 			continue
 		}
-		methodName := thunkPattern.ReplaceAll(name, []byte("_Z"))
+		methodName := table.getMethodName(thunk)
 		if !s.query.matchesFunction(demangleName(string(methodName))) {
 			continue
 		}
@@ -74,12 +88,8 @@ func (s *siteSearch) addThunks(identifier []byte) {
 				indirect = slices.DeleteFunc(indirect, func(target uint64) bool { return slices.Contains(own, target) })
 			}
 		}
-		// With a covariant result, one thunk jumps to another, which calls the method or gets a site itself.
-		leadsToSite := func(function elf.Sym64) bool {
-			return hasSite(function) || function.Value != thunk.Value && bytes.Equal(thunkPattern.ReplaceAll(table.getName(function), []byte("_Z")), methodName)
-		}
 		reachesSite := slices.ContainsFunc(direct, func(target uint64) bool {
-			return slices.ContainsFunc(s.module.findNearestFunctions(target), leadsToSite)
+			return s.module.isCodeOfMethod(target, thunk) || slices.ContainsFunc(s.module.findNearestFunctions(target), hasSite)
 		})
 		if !reachesSite && len(indirect) == 0 {
 			s.addSite(thunk.Value, nil, nil, dwarf.LineEntry{})

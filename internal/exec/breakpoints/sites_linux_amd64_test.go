@@ -35,11 +35,14 @@ func TestStepEntersAMethodThroughItsThunk(t *testing.T) {
 	for _, compiler := range []string{"g++ -g", "g++ -g " + hardeningFlags, "clang++ -g"} {
 		t.Run(compiler, func(t *testing.T) {
 			t.Parallel()
-			f := newFixture(t, command.FreezerSignal)
-			f.setBreakpoints(findMarker(t, "sites.cc", "call"))
-			s := f.startSteppedCommand(compileProgram(t, compiler+" sites.cc"))
-			s.source = "sites.cc"
-			s.requireStep(stepIn, "measure")
+			program := compileProgram(t, compiler+" sites.cc")
+			for call, body := range map[string]string{"call": "measure", "covariant": "copy"} {
+				f := newFixture(t, command.FreezerSignal)
+				f.setBreakpoints(findMarker(t, "sites.cc", call))
+				s := f.startSteppedCommand(program)
+				s.source = "sites.cc"
+				s.requireStep(stepIn, body)
+			}
 		})
 	}
 }

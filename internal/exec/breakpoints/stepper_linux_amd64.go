@@ -289,7 +289,7 @@ func (s *stepper) passCallee(from origin) (hasEntered bool, err error) {
 			break
 		}
 		for s.request.Kind == pb.StepKind_STEP_KIND_IN && s.position.IsTrampoline && err == nil && !s.arrival.hasJumped {
-			err = s.moveThread(motion{bounds: s.position.Bounds})
+			err = s.moveThread(motion{bounds: s.position.Bounds, entersCalls: s.position.CallsTarget})
 		}
 		// A function of the dynamic linker has returned to its caller by now.
 		if err != nil || s.arrival.hasJumped || !isTailCall && decodeFrame(s.position.Caller).stackPointer >= from.frameAddress {

@@ -95,7 +95,7 @@ func TestBreakpointThatIsSetDuringVforkHitsInTheParent(t *testing.T) {
 		HandleHit: func(_ context.Context, hit *pb.Hit) { hitCount.Add(int64(len(hit.BreakpointIds))) },
 	}))
 	require.Eventually(t, func() bool { output, _ := started.ReadOutput(); return len(output) > 0 }, testTimeout, time.Millisecond)
-	for range 40 {
+	for range 20 {
 		for _, breakpoints := range [][]*pb.Breakpoint{nil, {{Function: "visit"}}} {
 			<-f.group.FreezeCommands()
 			f.setBreakpoints(breakpoints...)

@@ -184,10 +184,18 @@ static int inherit_ignored_trap(void) {
     return visit(system("kill -TRAP $$") != 0);
 }
 
+static int block_in_generated_code(void) {
+    const char code[] = "\x48\x89\xfe\x31\xff\x31\xd2\x41\xba\x08\0\0\0\xb8\x0e\0\0\0\x0f\x05\xc3"; // block_signals
+    void (*copy)(const sigset_t *) = memcpy(mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), code, sizeof code);
+    sigset_t all;
+    visit(0), sigfillset(&all), copy(&all), visit(0);
+    return !is_trap_blocked();
+}
+
 int main(int count, char **arguments) {
 #define RUN(name) \
     if (!strcmp(arguments[1], #name)) return name();
     RUN(move_code) RUN(replace_vdso) RUN(create_untraced_child) RUN(clone_untraced_child) RUN(handle_traps) RUN(create_threads) RUN(handle_signals) RUN(idle_in_threads)
-    RUN(spawn_children) RUN(inherit_ignored_trap) RUN(filter_calls) RUN(block_without_frames)
+    RUN(spawn_children) RUN(inherit_ignored_trap) RUN(block_in_generated_code) RUN(filter_calls) RUN(block_without_frames)
     return visit(0);
 }
