@@ -10,6 +10,6 @@ Ids: V10. Tier 1. Status: fixed for tests; open for the locks of other commands
 
 **Fix** (1) A node reports the files on which a test has called `flock` or a locking `fcntl`. If one has a lock when the client verifies the run, the test runs there. (2) A command that tries to read such an output before it has replaced it runs on the client. No output is hidden after a `--remote` program in the same command. (3) Such a path is not hidden. No wrong result was reproduced for it, with `-MF` under Ninja and Make, or `-o` under Make.
 
-**Test** `TestLockOfAProcessOnTheClientIsVisibleToATest`, `TestCompilerFindsItsPreviousOutput`. There is none for (3).
+**Test** `TestLockOfAProcessOnTheClientIsVisibleToATest`, `TestCompilerFindsItsPreviousOutput`. There is none for (3). `TestLockOfTheClientIsVisibleToAnEdge` is an expected failure.
 
 **Cost** A test's locking calls are intercepted. The locks of a `--remote` program, an action or a 32-bit test are still not compared.

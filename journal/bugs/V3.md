@@ -10,6 +10,6 @@ Ids: V3. Tier 1. Status: partly fixed
 
 **Fix** The error has the client's output. If the node's differs, it follows under a line that names the node, and says that the stacks and files are that run's. The report's own heading for the stack does not say so yet.
 
-**Test** `TestErrorOfATestTellsItsTwoFailedRunsApart`.
+**Test** `TestErrorOfATestTellsItsTwoFailedRunsApart`. `TestStackOfAFailedTestIsThatOfItsLocation` is an expected failure.
 
 **Cost** None.

@@ -10,6 +10,6 @@ Ids: action-renames-input-directory. Tier 2. Status: fixed, except with a platfo
 
 **Fix** The action runs on the client. One with a platform property cannot, and still gets `EXDEV`: a refusal would fail `mv`, which copies.
 
-**Test** The mode `client` of `TestActionBehavesAsUnderBazel`.
+**Test** The mode `client` of `TestActionBehavesAsUnderBazel`. `TestActionWithAPropertyRenamesAnInputDirectory` is an expected failure.
 
 **Cost** An action that moves such a directory, also with `mv`, leaves the pool.

@@ -8,7 +8,9 @@ Ids: remote-edge-omits-files-of-one-file-system. Tier 1. Status: open
 
 **Cause** [`xino=off`](../listings-without-lookups.md) gives files other device numbers than their directories, and only tests have their statuses translated. The bug that this option ends was worse.
 
-**Fix** None yet, and neither of two designs was built. The agent could answer `stat` and `fstat` for such commands, as for tests, which needs a further scope of the filter and costs compilers their memos. Or they could run on the disk, where one file system has both layers, at two stops for each system call.
+**Fix** None is merged. In an attempt, the agent answered `stat` and `fstat` for `--remote` programs, as it does for tests, with the device of the overlay and the layer in the high bits of the inode number. The reproduction was then right. That changes every such command, and neither its cost nor nodes without privileges were tested. For actions it would also cost compilers their memos.
+
+The other design, which was not built, runs such commands on the disk, where one file system has both layers, at two stops for each system call.
 
 **Test** `TestFilesHaveTheDeviceOfTheirDirectory`, an expected failure.
 

@@ -12,6 +12,6 @@ Ids: repeat-times-out-good-test. Tier 2. Status: fixed, except under `--label`
 
 Under `--label` the timeout still stands. The same rule was tried there, and let a pass on the client replace a real hang on the chosen nodes.
 
-**Test** `TestTimeoutAfterManyInterceptedCallsDoesNotStand`.
+**Test** `TestTimeoutAfterManyInterceptedCallsDoesNotStand`. `TestInterceptionMakesNoLabelledTestTimeOut` is an expected failure.
 
 **Cost** A test that hangs while it polls the file system that often leaves its stacks on the client only.

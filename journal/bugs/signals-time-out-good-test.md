@@ -10,6 +10,6 @@ Ids: signals-time-out-good-test. Tier 1. Status: fixed after a timeout on a node
 
 **Fix** After a timeout on a node, the run on the client has no tracer. A test that begins on the client, or moves there for another reason, is still traced; `ALLSTOP_TRACE_CRASHES=0` avoids that.
 
-**Test** `TestRunAfterATimeoutOnANodeHasNoTracer`.
+**Test** `TestRunAfterATimeoutOnANodeHasNoTracer`. `TestTracerOfTheClientMakesNoTestTimeOut` is an expected failure.
 
 **Cost** A crash in that run leaves no stack.
