@@ -20,6 +20,17 @@ The rejected options were not built.
 | Last copies remain at the timeout | Exit with code 3. | Staying: the service manager kills the agent a few seconds later. |
 | No node that stays answers | Exit with 0, as the shutdown of a pool always has. A node that is cut off from everything cannot tell that apart. | Code 3 unless a controller confirms the shutdown. That was built, and failed the tests that stop the controllers first. |
 
+## Cost
+
+Five nodes on four cores of a host with a load average of 125 to 190, so the figures are noisy. Milliseconds on the build clock, three alternating runs each. Separate machines were not measured.
+
+| Program | e8326789 | Three copies | Ratio of medians |
+|---|---|---|---|
+| 100 commands in turn, 10 kB each | 2465, 3085, 2799 | 3465, 2535, 2594 | 0.93 |
+| 3 commands in turn, 32 MiB of `/dev/urandom` each | 1769, 1941, 1820 | 2702, 2491, 2131 | 1.37 |
+
+Outputs take 1.5 times the disk space of two copies until their build ends. The first version let third copies [fail a write](bugs/third-copies-fail-sync.md).
+
 ## Tests
 
 `membershiptest` draws pools with zones, spot nodes, impairments and drains, and lists the failures that the manual tolerates without asking the product's rule.

@@ -8,7 +8,7 @@ Tier 2. Status: fixed
 
 **Cause.** Only the coordinator checks the labels, when it grants a lease, and the node still had placements of an earlier one.
 
-**Fix.** A node discards those placements if its view has no node with the labels. A thread that was spawned before the removal still waits.
+**Fix.** A node discards those placements if its view has no node with the labels. A thread that was spawned before the removal [still waits](labels-1.md).
 
 **Test.** `TestSpawnFailsOnceTheLastNodeWithItsLabelsIsRemoved` (test/recovery).
 

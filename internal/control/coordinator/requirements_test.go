@@ -1,11 +1,13 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/base/pb"
+	"allstop/test/harness/knownbug"
 )
 
 // newLabeledPool returns a pool whose one shard needs the labels that only its owner has, and that shard's backups.
@@ -68,4 +70,11 @@ func TestLogIsRepairedWhileAllNodesWithItsLabelsAreDown(t *testing.T) {
 	owner.Health = healthAlive
 	require.Empty(t, pool.killAndRepair())
 	require.Same(t, owner.Record.Peer, pool.shards[0].Active.Owner)
+}
+
+func TestThreadDoesNotWaitForLabelsThatNoRegisteredNodeHas(t *testing.T) {
+	pool, owner, _ := newLabeledPool(t)
+	require.Empty(t, pool.killAndRepair(owner))
+	pool.nodes = slices.DeleteFunc(pool.nodes, func(node *pb.NodeStatus) bool { return node == owner })
+	knownbug.ExpectFailure(t, "labels-1", "", pool.repairShards(false).waitingReason)
 }

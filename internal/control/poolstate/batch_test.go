@@ -2,6 +2,7 @@ package poolstate
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,15 +21,19 @@ func TestViewHasAllCommandsOfItsIndex(t *testing.T) {
 		require.NoError(t, err)
 		commands = append(commands, data)
 	}
-	s, firstView := New(), make(chan *pb.PoolView)
-	go func() {
-		view := s.GetView()
-		for view.Index == 0 {
-			view = s.GetView()
-		}
-		firstView <- view
-	}()
-	_, err := s.ApplyCommands(1, commands)
-	require.NoError(t, err)
-	require.Equal(t, nodeCount, len((<-firstView).Nodes))
+	// The reader needs a processor while the entry is applied.
+	for range 30 {
+		s, firstView := New(), make(chan *pb.PoolView)
+		go func() {
+			firstView <- nil
+			for s.GetViewIndex() == 0 {
+				runtime.Gosched()
+			}
+			firstView <- s.GetView()
+		}()
+		<-firstView
+		_, err := s.ApplyCommands(1, commands)
+		require.NoError(t, err)
+		require.Equal(t, nodeCount, len((<-firstView).Nodes))
+	}
 }

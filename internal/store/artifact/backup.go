@@ -40,6 +40,8 @@ type backupTable struct {
 	// batcher is separate from that of syncs, so that a backup waits for no fsync.
 	batcher syncBatcher
 	states  sync.Map // syncKey -> backupState
+	// moveMutex lets one copy move at a time.
+	moveMutex sync.Mutex
 	// movingCopy is the copy that backupMover is about to delete, or nil. The node confirms no backup of it.
 	movingCopy atomic.Pointer[contentID]
 	// refusalTime is nil unless the disk had no space for the last PutContent. The space that backupMover frees is for its repetition.

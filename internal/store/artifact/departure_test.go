@@ -3,7 +3,9 @@ package artifact
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -173,4 +175,22 @@ func TestThirdCopyMakesRoomForASecond(t *testing.T) {
 	}
 	require.NoError(t, c.nodes[0].BackUpArtifact(c.ctx, testBuild, second))
 	require.GreaterOrEqual(t, len(c.listNodesWithFile(first)), 2)
+}
+
+func TestThirdCopyMakesRoomDuringAWrite(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	output := c.nodes[0].backUpContent([]byte("output"))
+	full := c.listNodesWithFile(output)[1]
+	for _, n := range c.nodes {
+		n.SetSpaceCheck(hasOnlyReserve)
+	}
+	full.store.disk.writeAt = func(file *os.File, content []byte, offset int64) (int, error) {
+		if full.hasIntactFile(output) {
+			return 0, syscall.ENOSPC
+		}
+		return file.WriteAt(content, offset)
+	}
+	full.putContent([]byte("written"))
+	require.GreaterOrEqual(t, len(c.listNodesWithFile(output)), 2)
 }

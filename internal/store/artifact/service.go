@@ -87,7 +87,7 @@ func NewService(config ServiceConfig) (*Service, error) {
 	s.groups.nameHash = membership.HashName(s.name)
 	s.remote = NewRemote(config.Peers, config.Pool)
 	s.remote.local = s
-	s.repairer = &repairer{service: s}
+	s.repairer, opened.freeSpace = &repairer{service: s}, s.giveUpBackup
 	for _, key := range opened.takeLoadedBackups() {
 		s.backups.states.Store(key, backupState{})
 	}

@@ -39,6 +39,8 @@ type store struct {
 	copySyncs  singleflight.Group // by the address of the storedCopy
 	// refusedSize is the size that a file would have had after the last write for which the disk had no space, until backupMover takes it.
 	refusedSize atomic.Int64
+	// freeSpace gives up a copy for a write that the disk has refused, and reports whether the write may fit now. It may be nil.
+	freeSpace func() bool
 	// loadedBackups has the backupMarker records that were read at the start, until takeLoadedBackups.
 	loadedBackups []syncKey
 

@@ -38,7 +38,14 @@ func (s *store) createTemporary(mirror io.Writer) (*temporaryFile, error) {
 		return nil, err
 	}
 	t, writer := &temporaryFile{store: s, stored: &storedCopy{}, file: file}, sparse.NewWriter(file)
-	writer.WriteAt = d.writeAt
+	writer.WriteAt = func(file *os.File, content []byte, offset int64) (int, error) {
+		for {
+			size, err := d.writeAt(file, content, offset)
+			if !errors.Is(err, syscall.ENOSPC) || s.freeSpace == nil || !s.freeSpace() {
+				return size, err
+			}
+		}
+	}
 	t.hashingWriter = newHashingWriter(writerFunc(func(content []byte) error {
 		size, err := writer.Write(content)
 		if errors.Is(err, syscall.ENOSPC) {
