@@ -14,9 +14,10 @@ import (
 	"allstop/test/harness/knownbug"
 )
 
+// These tests saturate the host, so none is parallel.
+
 func TestStopsAtABreakpointInAPipelineAreComplete(t *testing.T) {
 	harness.SkipUnlessLong(t)
-	t.Parallel()
 	s := e2e.LaunchProgram(t, harness.StartCluster(t, 4), `
 def relay_messages(successor):
     while True:
@@ -46,7 +47,6 @@ def main():
 
 func TestNodeIsNotBlamedForTheSizeOfABuild(t *testing.T) {
 	harness.SkipUnlessLong(t)
-	t.Parallel()
 	cluster := harness.StartCluster(t, 6)
 	build := cluster.SubmitProgram(`
 def wait_for_message():
@@ -70,7 +70,6 @@ def main():
 
 func TestStopIsCompleteWhileALargeMessageIsDecoded(t *testing.T) {
 	harness.SkipUnlessLong(t)
-	t.Parallel()
 	cluster := harness.StartCluster(t, 3)
 	build := cluster.SubmitProgram(`
 def main():

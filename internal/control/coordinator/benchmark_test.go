@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,7 +17,9 @@ import (
 
 // encodingPool encodes each frame, as a node session does, and accepts each update at once.
 type encodingPool struct {
-	nodes  []*pb.NodeStatus
+	nodes []*pb.NodeStatus
+	// mutex guards buffer, since the answers to clients come from other goroutines than the event loop.
+	mutex  sync.Mutex
 	buffer []byte
 	// handleFrame, unless nil, sees each encoded frame.
 	handleFrame func(node ids.Node, encoded []byte)
@@ -27,6 +30,8 @@ func (p *encodingPool) ListNodes() []*pb.NodeStatus { return p.nodes }
 func (p *encodingPool) HasBetterController(ids.Build, []*pb.NodeStatus) bool { return false }
 
 func (p *encodingPool) SendFrame(frame *pb.ControllerFrame, nodes ...ids.Node) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	p.buffer, _ = transport.AppendMessage(p.buffer[:0], frame)
 	if p.handleFrame != nil {
 		for _, node := range nodes {
