@@ -51,6 +51,10 @@ def compute_sum(count):
         total += index  # @COUNT
     return total
 
+def join_child(thread):
+    """Sleeps after the join, since a hit at once would share the stop of a step that ends the child, or not, by timing."""
+    return (join_thread(thread, check = False).value or 0, sleep_ms(1000))[0]
+
 def run_round(server, index):
     first = wait_and_double(index)
     second = call_echo(server, first)  # @BREAK
@@ -58,11 +62,11 @@ def run_round(server, index):
         breakpoint()
     print("round", index, second)  # @LOGPOINT
     total = compute_sum(4)
-    total += join_thread(spawn_thread(run_child, index, name = "child"))  # @BREAK
+    total += join_child(spawn_thread(run_child, index, name = "child"))  # @BREAK
     save_checkpoint()
-    join_thread(spawn_thread(fail_child, index, name = "failing", retries = 1), check = False)  # @BREAK
-    join_thread(spawn_thread(double, 1, name = "unplaceable", labels = {"half": "none"}), check = False)
-    total += join_thread(spawn_thread(count_down, 2, 0, name = "continuing"))  # @BREAK
+    join_child(spawn_thread(fail_child, index, name = "failing", retries = 1))  # @BREAK
+    join_child(spawn_thread(double, 1, name = "unplaceable", labels = {"half": "none"}))
+    total += join_child(spawn_thread(count_down, 2, 0, name = "continuing"))  # @BREAK
     return total
 
 def pass_lines(index, remaining):
