@@ -78,3 +78,23 @@ func TestThreadDoesNotWaitForLabelsThatNoRegisteredNodeHas(t *testing.T) {
 	pool.nodes = slices.DeleteFunc(pool.nodes, func(node *pb.NodeStatus) bool { return node == owner })
 	knownbug.ExpectFailure(t, "labels-1", "", pool.repairShards(false).waitingReason)
 }
+
+func TestCopiedLogSurvivesTheRemainingSpotNodes(t *testing.T) {
+	for nodeCount := 5; nodeCount < 10; nodeCount++ {
+		pool := newTestPool(nodeCount, 1)
+		for _, node := range pool.nodes[2:] {
+			node.Record.Labels = map[string]string{"spot": "true"}
+		}
+		owner := pool.nodes[2]
+		owner.Record.Labels["gpu"] = "yes"
+		pool.placeThreads(map[string]string{"gpu": "yes"}, 1)
+		require.Empty(t, pool.killAndRepair(owner, pool.findNode(pool.shards[0].Active.Backups[2])))
+		require.Empty(t, pool.killAndRepair(pool.nodes[2:]...), "%d nodes", nodeCount)
+	}
+}
+
+func TestLogWithoutAnOwnerSurvivesTwoNodes(t *testing.T) {
+	pool, owner, backups := newLabeledPool(t)
+	require.Empty(t, pool.killAndRepair(owner))
+	knownbug.ExpectFailure(t, "ownerless-log-fails-with-two-nodes", "", pool.killAndRepair(backups[0], backups[1]))
+}
