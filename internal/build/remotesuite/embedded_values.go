@@ -13,13 +13,15 @@ const minEmbeddedSize = 8
 // maskedValues maps the name of each masked variable to the user's value.
 type maskedValues map[string]string
 
-// findEmbedded returns the masked variable whose value the variable name has inside value, or "". It accepts a path such as PWD,
+// findEmbedded returns the masked variable whose value the variable name has inside value, or "". It accepts an existing path such as PWD,
 // which names the project or a version, and which a node needs in order to find any file.
 func (m maskedValues) findEmbedded(name, value string) (maskedName string) {
 	for otherName, secret := range m {
 		// Make escapes the assignments in MAKEFLAGS.
-		isAssigned := name == "MAKEFLAGS" && (strings.Contains(" "+value, " "+otherName+"=") || strings.Contains(" "+value, " "+otherName+":="))
-		isContained := strings.Contains(value, secret) && (name == otherName || len(secret) >= minEmbeddedSize && !isPathList(value) && !isInSearchPath(name, value, secret))
+		isAssigned := name == "MAKEFLAGS" && slices.ContainsFunc([]string{"=", ":=", "::=", "+=", "?="}, func(operator string) bool {
+			return strings.Contains(" "+value, " "+otherName+operator)
+		})
+		isContained := strings.Contains(value, secret) && (name == otherName || len(secret) >= minEmbeddedSize && strings.Contains(removeExistingPaths(value), secret) && !isInSearchPath(name, value, secret))
 		if isAssigned || isContained {
 			maskedName = max(maskedName, otherName)
 		}
@@ -34,8 +36,18 @@ func isInSearchPath(name, value, secret string) bool {
 	})
 }
 
-func isPathList(value string) bool {
-	return !slices.ContainsFunc(strings.Split(value, string(os.PathListSeparator)), func(element string) bool { return element != "" && !path.IsAbs(element) })
+// removeExistingPaths returns the list value without the longest start of each element that is the absolute path of an existing file.
+func removeExistingPaths(value string) string {
+	elements := strings.Split(value, string(os.PathListSeparator))
+	for index, element := range elements {
+		for end := len(element); path.IsAbs(element) && end > 0; end = strings.LastIndex(element[:end], "/") {
+			if _, err := os.Lstat(element[:end]); err == nil {
+				elements[index] = element[end:]
+				break
+			}
+		}
+	}
+	return strings.Join(elements, string(os.PathListSeparator))
 }
 
 // maskEntries returns entries, as NAME=value, with maskedValue in those that contain a masked value, and the names of these.

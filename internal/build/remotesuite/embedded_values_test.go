@@ -27,3 +27,13 @@ func TestMaskedValueIsSentInsideNoOther(t *testing.T) {
 func TestNameOfAnEnvironmentInPathKeepsNoTestLocal(t *testing.T) {
 	require.Empty(t, newNodeEnvironment([]string{"CONDA_DEFAULT_ENV=myproject", "PATH=/opt/conda/envs/myproject/bin:~/.dotnet/tools"}, nil).localReason)
 }
+
+func TestMaskedValueIsSentOnlyInsideAnExistingPath(t *testing.T) {
+	directory := t.TempDir()
+	values := maskedValues{"TOKEN": "the-secret", "PROJECT": t.Name()}
+	require.Equal(t, "TOKEN", values.findEmbedded("REQUEST", "/v1/status?token=the-secret"))
+	require.Equal(t, "TOKEN", values.findEmbedded("LD_LIBRARY_PATH", "/usr:"+directory+"/the-secret"))
+	require.Equal(t, "TOKEN", values.findEmbedded("MAKEFLAGS", ` -- TOKEN+=the\-secret`))
+	require.Contains(t, directory, t.Name())
+	require.Empty(t, values.findEmbedded("OUTPUT", directory+"/absent/result"))
+}
