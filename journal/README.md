@@ -110,6 +110,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [ninja-pool](ninja-pool.md) | Which commands are understood; edges and tests as threads that the client drives; acceptance, installation and failures |
 | [test-runner](test-runner.md) | `allstop test`: the outcomes of CTest and Meson, the order of tests, seven real suites, and the evidence on the next day |
 | [remote-execution-api](remote-execution-api.md) | `allstop bazel` and `allstop reapi`: actions as commands on the user's files |
+| [actions-as-programs](actions-as-programs.md) | Why Bazel's action is run like a test, and not like a compiler |
 | [lost-threads](lost-threads.md) | Retiring all shards of a Ninja or test build that has lost one |
 | [client-agent](client-agent.md) | The client as a member of its build: calls that run once, its part in stops, and its death |
 | [hidden-edits](hidden-edits.md) | Edits that kept a remote edge up to date, and Cargo's generated sources |
@@ -177,6 +178,7 @@ These describe designs that have been replaced. Their measurements explain why.
 | [ninja-fidelity](ninja-fidelity.md) | Concurrent writes, permissions and ignored files in Ninja builds | [ninja-pool](ninja-pool.md) and [user-files](user-files.md) |
 | [cold-builds](cold-builds.md) | Cold Ninja builds: idle nodes, priorities, prefetching, and the cost of interception | [ninja-pool](ninja-pool.md) and [recording-cost](recording-cost.md) |
 | [command-views](command-views.md) | Trees at their real paths, and recording what a command uses: seccomp against FUSE | [user-files](user-files.md); the choice of seccomp stands |
+| [listings-without-lookups](listings-without-lookups.md) | How a listing showed placeholders, and what replaced it |
 | [preloaded-library](preloaded-library.md) | Recording lookups inside the compiler: its gain, and why it was removed | [recording-cost](recording-cost.md) |
 | [action-cache](action-cache.md) | Keys, dependencies and storage of cached results | [shared-cache](shared-cache.md), for Ninja edges; the rest stands |
 | [artifact-routes](artifact-routes.md) | Tunnels, proofs of absence, and the load on a holder | [peer-layer](peer-layer.md), for the choice of a path; the rest stands |
@@ -201,6 +203,7 @@ These describe designs that have been replaced. Their measurements explain why.
 | [ending-a-test](ending-a-test.md) | One routine ends a test |
 | [unobserved-copies](unobserved-copies.md) | Copies of excluded files by Ninja, a configuration or another build |
 | [exclusion](exclusion.md) | Exclusion: two rules in place of searches and scanners |
+| [exclusion-by-real-path](exclusion-by-real-path.md) | One decision for every file that leaves the client |
 | [frozen-log-and-two-clocks](frozen-log-and-two-clocks.md) | A frozen log, two clocks and one budget for a stop |
 | [published-artifacts](published-artifacts.md) | A record publishes an artifact, and a pin does not |
 | [handover](handover.md) | Threads leave a live node without a gap |
@@ -219,11 +222,14 @@ These describe designs that have been replaced. Their measurements explain why.
 | [native-steps](native-steps.md) | Steps and logpoints in native code, and hits that come together |
 | [native-review](native-review.md) | An independent test of native debugging, against GDB and under faults |
 | [native-names](native-names.md) | How a condition resolves a name, and where debug information cannot decide |
+| [committed-hits](committed-hits.md) | Why a hit is backed up before a stop shows it |
+| [instruction-lengths](instruction-lengths.md) | Why a breakpoint executes no instruction of uncertain length |
 | [staged-sources](staged-sources.md) | Which source a native breakpoint means |
 | [stop-packets](stop-packets.md) | Fewer packets and goroutines in a stop |
 | [slow-outliers](slow-outliers.md) | Leaving the slowest machines |
 | [turns-in-steps](turns-in-steps.md) | What decides that hits share a stop |
 | [output-backups](output-backups.md) | A command returns once its outputs have a backup |
+| [sufficient-holders](sufficient-holders.md) | One test of whether a set of copies survives every tolerated failure |
 | [local-observation](local-observation.md) | Observing local compilations, dating removals, and daemons under the filter |
 | [compiler-launchers](compiler-launchers.md) | Observing compilations behind `ccache`, `distcc` and `sccache` |
 | [rebuild-rules](rebuild-rules.md) | Two rules for rebuilds |
@@ -231,6 +237,7 @@ These describe designs that have been replaced. Their measurements explain why.
 | [zone-enforcement](zone-enforcement.md) | Zones of a new pool, and of routers |
 | [zone-loss-on-machines](zone-loss-on-machines.md) | The loss of a zone on separate machines, and stops there beside the release |
 | [make](make.md) | Make as one build: scripts in `PATH`, and a jobserver with loans |
+| [make-parity](make-parity.md) | Make's tokens, standard input and endings |
 | [path-maps](path-maps.md) | Prefix maps for a team's cache |
 | [stop-phases](stop-phases.md) | Where a stop spends its time on two-core machines, and the designs against that |
 | [where-the-time-goes](where-the-time-goes.md) | The main job on 480 machines beside its limit: phases, tail, and why the last nodes were last |
