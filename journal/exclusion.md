@@ -85,9 +85,9 @@ Without a pool or rules, rebuilding one object of GLib took 0.28, 0.47 and 0.30 
 | files-35, -54 | Fixed | `TestLargeExcludedTreeDoesNotWithholdTheProject` |
 | files-37 | Fixed | `TestExcludedLinkFromAnUnusedCheckoutDoesNotExcludeTheProject` |
 | files-38 | Fixed | `TestStalledMountInAnExcludedTreeWithRulesDoesNotBlockTheScan` |
-| files-40 | Fixed | `TestCheckoutInAnExcludedTreeWithRulesDoesNotExcludeTheProject` |
+| files-40 | [Reopened](bugs/files-40.md) | None |
 | files-48 | Fixed | `TestStalledMountBehindAnExcludedDirectoryDoesNotBlockTheScan` |
-| files-49 | Fixed | `TestLinkInAnExcludedDirectoryDoesNotExcludeAnExternalLibrary` |
+| files-49 | [Reopened](bugs/files-49.md) | None |
 | files-50 | Fixed | `TestScanCostOfAnExcludedDirectoryIsIndependentOfTheRuleCount` |
 | files-52 | Fixed | `TestUnlistableDirectoryBehindAnExcludedDirectoryDoesNotWithholdTheProject` |
 | files-31 | Unchanged: the first rule requires it, since the project links to the directory of that rule | `TestRuleOfALinkedRepositoryExcludesTheTargetOfItsLink` |

@@ -58,3 +58,33 @@ What followed:
 - The two Meson tests still need a quiet host.
 
 A full run at 7e2363ea, which is the code of the failed run, passed at load averages of up to 220. So CPU contention alone does not give those failures, and a stalled disk is the likelier cause.
+
+## A second review
+
+Another model read the later changes up to f58ce23b, and ran no test.
+
+| Change | Verdict |
+|---|---|
+| `.ci/run` installs Valgrind, and runs 1,000 cases of each property test | Stricter. |
+| The defect `restart-repeats-log-lines` removes the call of `addPrintedLines` | As strict: it is the same defect in the new code. |
+| A lane that has restarted no failed thread runs further builds for up to 5 minutes, instead of one | Slightly weaker. Every build is still checked, but a failure breakpoint that stops only rarely now satisfies `TestRestartsAtFailureBreakpointsKeepPromises`. |
+| The test of a full disk suspends the node while the disk is filled | As strict. It removes a race with the ballast, and keeps its assertions. |
+| `TestNinjaFinishesAloneIfNoNodeReturns` expects a new message, and gains a case with one survivor | Stricter. |
+| `TestUndoneDrainKeepsTheThreadsAndTheirCommands` checks the thread's node | Stricter. |
+| `TestCrashInTheMiddleOfAHandover` has a ring of messages, and up to five attempts | Stricter. Each attempt must give the right result, and only a crash that missed the handover is repeated. |
+| `TestShownVariableSurvivesTheLossOfAnIsolatedNode` neither heals the network nor restarts the node | Stricter: records in the sockets of the killed node can no longer hide the defect. |
+| `TestStopIsCompleteDuringReplayToACheckpoint` repeats a pause at any line after the checkpoint | As strict. Such a thread and the log must now stay unchanged, and a line before the checkpoint still fails. |
+| The simulation compares the reachable threads of a handover | Stricter. One unreachable thread used to exempt the whole revision. |
+| The simulation allows no lost output after a failure of two nodes, and requires three copies of outputs | Stricter. |
+| The differential simulation compares the hit of a step that has ended its thread | Stricter. |
+| `differential.star` sleeps after each join, and all joins have `check = False` | Narrower. The sleep removes a difference that also arose without a fault, but the end of a stepping child no longer shares a stop with its parent's hit. Two children can now fail unnoticed if they do so in both sessions. |
+| The new expected failures J21, stop-rounds, false-lag and K24 | They exempt no existing check, and each is a known issue. |
+| `TestRulesAndLinksInAnExcludedDirectoryDoNotCount` is inverted | Stricter against leaks. |
+| `TestLinkInAnExcludedDirectoryDoesNotOverrideANegation` and `TestLinkInAnExcludedDirectoryDoesNotExcludeAnExternalLibrary` are inverted | Weaker for their subject: they now require the behavior of files-49. That is the recorded cost of closing a leak, but the bug's entry still says "fixed". |
+| `TestCheckoutInAnExcludedTreeWithRulesDoesNotExcludeTheProject` is deleted | Weaker, for the same reason: files-40 applies again, and its entry still says "fixed". |
+| `TestEntriesOfVersion3NeverHit` shares its body with a test of version 4 | Stricter. |
+| `TestUnloggedHitIsRecognizedByItsPosition` is deleted | Justified: its mechanism is gone, since every hit is logged. `TestReportWaitsForTheCommitOfHitsUntilItsDeadline` and the differential simulation cover the subject. |
+| `TestHitFromBeforeAShardLeftIsNotShownAfterItsReturn` is replaced by `TestWithdrawnHitIsConsumedUnseenAfterItsShardHasReturned` | Stricter. It uses the coordinator instead of one function, and also requires that the hit is consumed. |
+| `TestRetainSyncsWithoutSecondFailureDomain` is renamed, and loses its case "same zone" | Justified: that case now backs up instead of syncing. `TestCopiesOfGeneratedPoolsSurviveEveryToleratedFailure` requires that retained content survives every tolerated failure. |
+
+The fault suite now runs at most three extra builds, and files-40 and files-49 are listed as open. The narrower workload of the differential simulation is unchanged, as is the missing expected failure for those two bugs.

@@ -1,5 +1,5 @@
 # files-40: a checkout in an excluded tree kept the project off the pool
-Ids: files-40. Tier 3. Status: fixed. Earlier: partly fixed (open if an `.allstopignore` is in or above the top directory of the tree)
+Ids: files-40. Tier 3. Status: reopened. Its fix and test went with [the leak that they had allowed](link-in-excluded-directory-is-sent.md).
 
 **Found by** an independent model that tested the fixes of exclusions.
 

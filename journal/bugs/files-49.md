@@ -1,5 +1,5 @@
 # files-49: a link in an excluded directory excluded public files
-Ids: files-49. Tier 3. Status: fixed. Earlier: partly fixed (open if the target is outside the directory of the `.allstopignore`)
+Ids: files-49. Tier 3. Status: reopened. Its fix and test went with [the leak that they had allowed](link-in-excluded-directory-is-sent.md).
 
 **Found by** an independent model that tested the fixes of exclusions.
 

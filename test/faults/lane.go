@@ -72,7 +72,7 @@ func (l *lane) isRecovered() bool {
 
 // runBuilds runs builds until finish is closed. If the random suspensions of a lane of Ninja builds have all missed the
 // local edges, it then runs one more, whose client it suspends in each cycle. Likewise, if the random stops have all missed
-// the failures that they were to find, it runs further builds, in which each cycle waits for a failure.
+// the failures that they were to find, it runs up to three more builds, in which each cycle waits for a failure.
 func (l *lane) runBuilds(ctx context.Context, finish <-chan struct{}) error {
 	for {
 		if err := l.runBuild(ctx); err != nil {
@@ -84,7 +84,7 @@ func (l *lane) runBuilds(ctx context.Context, finish <-chan struct{}) error {
 				return l.runBuild(ctx)
 			}
 			l.awaitsFailureInEachCycle = l.isDebugged && l.options.stopsOnFailure
-			for deadline := time.Now().Add(l.options.buildTimeout); l.awaitsFailureInEachCycle && !l.hasRestartedFailure && time.Now().Before(deadline); {
+			for count := 0; count < 3 && l.awaitsFailureInEachCycle && !l.hasRestartedFailure; count++ {
 				if err := l.runBuild(ctx); err != nil {
 					return err
 				}
