@@ -19,7 +19,7 @@ func TestSessionOutlivesItsCertificateOnlyIfItIsRenewed(t *testing.T) {
 		}
 		checkAccessAfter := func(delay time.Duration) (users []string) {
 			time.Sleep(delay)
-			h.modifyState(func() {
+			h.loop.RunEvent(func() {
 				h.server.RemoveUnauthorizedSessions(func(session *pb.DebugSession) bool { return session.Serial != "old" && session.User != "eve" })
 			})
 			for _, user := range []string{"ada", "bob", "eve"} {
