@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"allstop/internal/base/wakeup"
+	"allstop/internal/stop/epoch"
 )
 
 const (
@@ -58,7 +59,9 @@ func (b *bareBarrier) measureBeside(ctx context.Context, runScenario func() erro
 	err := runScenario()
 	cancel()
 	err = errors.Join(err, <-result)
-	b.rounds.printRow(barrierLabel)
+	if b.rounds.printRow(barrierLabel); len(b.rounds) > 0 {
+		fmt.Printf("   rounds of the barrier above a stop's deadline of %v: %d\n", epoch.StopTimeout, b.rounds.countAbove(epoch.StopTimeout))
+	}
 	return err
 }
 

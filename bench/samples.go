@@ -42,6 +42,15 @@ func (s samples) formatQuantile(quantile float64) string {
 	return "miss"
 }
 
+func (s samples) countAbove(limit time.Duration) (count int) {
+	for _, sample := range s {
+		if sample > limit {
+			count++
+		}
+	}
+	return count
+}
+
 func (s samples) printRow(label string) {
 	if len(s) > 0 {
 		fmt.Printf("%-52s p50 %7s  p99 %7s  max %7s ms  (n=%d)\n", label, s.formatQuantile(0.5), s.formatQuantile(0.99), s.formatQuantile(1), len(s))
