@@ -35,13 +35,18 @@ const (
 	mergedLabel      = "20 any stop to the merged stacks"
 	hitToMergedLabel = "20 first hit to the merged stacks (two clocks)"
 	// These divide a stop on the coordinator's clock, and on that of the node that reported last.
-	broadcastLabel    = "   open to stop broadcast"
-	medianReportLabel = "   open to median report"
-	lastReportLabel   = "   open to last report"
-	publicationLabel  = "   open to snapshot published"
-	parkLabel         = "   last node: threads parked"
-	freezeLabel       = "   last node: commands frozen"
-	reportLabel       = "   last node: report sent"
+	broadcastLabel      = "   open to stop broadcast"
+	medianReportLabel   = "   open to median report"
+	lastReportLabel     = "   open to last report"
+	publicationLabel    = "   open to snapshot published"
+	parkLabel           = "   last node: threads parked"
+	freezeLabel         = "   last node: commands frozen"
+	reportLabel         = "   last node: report sent"
+	p90ReportLabel      = "   open to 90% of the reports"
+	directiveQueueLabel = "   last node: in the directive queue"
+	networkLabel        = "   last node: in the network and socket queues"
+	eventQueueLabel     = "   last node: in the event queue"
+	logWaitLabel        = "   last node: waiting for log lines"
 	// listedCount is the number of nodes, errors or builds that the output names in one list.
 	listedCount = 8
 )
@@ -63,13 +68,14 @@ type poolFigures struct {
 	deliveryCounts                                map[int]int
 	unconfirmedNodes, slowestNodes, sessionErrors counter
 	deadNodes, unreachableNodes                   counter
+	deliveryRoundCounts                           counter
 	failures                                      []error
 }
 
 func newPoolFigures() *poolFigures {
 	return &poolFigures{
 		samples: map[string]samples{}, deliveryCounts: map[int]int{}, unconfirmedNodes: counter{}, slowestNodes: counter{},
-		sessionErrors: counter{}, deadNodes: counter{}, unreachableNodes: counter{},
+		sessionErrors: counter{}, deadNodes: counter{}, unreachableNodes: counter{}, deliveryRoundCounts: counter{},
 	}
 }
 
@@ -89,11 +95,14 @@ func (f *poolFigures) recordStop(label string, stopped dapclient.Stopped, latenc
 	timing := stopped.Timing
 	for label, durationNs := range map[string]int64{
 		broadcastLabel: timing.BroadcastNs, medianReportLabel: timing.MedianReportNs, lastReportLabel: timing.LastReportNs, publicationLabel: timing.PublishNs,
-		parkLabel: timing.SlowestParkNs, freezeLabel: timing.SlowestFreezeNs, reportLabel: timing.SlowestTotalNs,
+		parkLabel: timing.SlowestParkNs, freezeLabel: timing.SlowestFreezeNs, reportLabel: timing.SlowestTotalNs, p90ReportLabel: timing.P90ReportNs,
+		directiveQueueLabel: timing.SlowestDirectiveQueueNs, networkLabel: timing.SlowestNetworkNs,
+		eventQueueLabel: timing.SlowestEventQueueNs, logWaitLabel: timing.SlowestLogWaitNs,
 	} {
 		f.recordSample(label, time.Duration(durationNs))
 	}
 	f.updateFigures(func() {
+		f.deliveryRoundCounts[fmt.Sprintf("%d rounds", timing.DeliveryRoundCount)]++
 		if stopped.Complete {
 			f.completeStops.addSample(latency)
 			f.slowestNodes[stopped.Timing.SlowestNode]++
@@ -223,7 +232,8 @@ func (f *poolFigures) printStops() error {
 	fmt.Printf("1  %d stops: %d incomplete, %d missing; with those as misses p50 %s, p99 %s, max %s; %d further stops were not requested\n", f.countStops(),
 		f.incompleteCount, f.missingCount, f.formatStopQuantile(0.5), f.formatStopQuantile(0.99), f.formatStopQuantile(1), f.unrequestedCount)
 	for _, label := range []string{
-		stopLabel, pauseLabel, continueLabel, hitLabel, broadcastLabel, medianReportLabel, lastReportLabel, publicationLabel, parkLabel, freezeLabel, reportLabel,
+		stopLabel, pauseLabel, continueLabel, hitLabel, broadcastLabel, medianReportLabel, p90ReportLabel, lastReportLabel, publicationLabel,
+		directiveQueueLabel, networkLabel, parkLabel, freezeLabel, reportLabel, eventQueueLabel, logWaitLabel,
 		mergedLabel, hitToMergedLabel, listedLabel, listingLabel, attachLabel, editLabel, resumeLabel, newStopLabel, heldStopLabel,
 	} {
 		f.samples[label].printRow(label)
@@ -231,6 +241,7 @@ func (f *poolFigures) printStops() error {
 	f.unconfirmedNodes.printUnconfirmedNodes()
 	fmt.Printf("   threads that were not stopped, over all stops: %d\n", f.unconfirmedThreadCount)
 	fmt.Printf("   nodes slowest in a complete stop: %s\n", f.slowestNodes.formatLargest())
+	fmt.Printf("   distinct numbers of delivery rounds in a stop: %s\n", f.deliveryRoundCounts.formatLargest())
 	if len(f.sessionErrors) > 0 {
 		return fmt.Errorf("%d session errors; distinct ones: %s", f.sessionErrors.sumCounts(), f.sessionErrors.formatLargest())
 	}

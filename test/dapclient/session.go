@@ -31,6 +31,10 @@ type Timing struct {
 	SlowestNode                                          string
 	SlowestParkNs, SlowestFreezeNs, SlowestTotalNs       int64
 	CoalescingLimit                                      string
+
+	P90ReportNs, SlowestDirectiveQueueNs, SlowestNetworkNs int64
+	SlowestEventQueueNs, SlowestLogWaitNs                  int64
+	DeliveryRoundCount                                     int
 }
 
 // Snapshot is the body of allstop/snapshot and the output of inspect --json.

@@ -500,8 +500,12 @@ type StopTiming struct {
 	SlowestFreezeNs int64           `protobuf:"varint,9,opt,name=slowest_freeze_ns,json=slowestFreezeNs" json:"slowest_freeze_ns,omitempty"`
 	SlowestTotalNs  int64           `protobuf:"varint,10,opt,name=slowest_total_ns,json=slowestTotalNs" json:"slowest_total_ns,omitempty"`
 	CoalescingLimit CoalescingLimit `protobuf:"varint,11,opt,name=coalescing_limit,json=coalescingLimit,enum=allstop.v1.CoalescingLimit" json:"coalescing_limit,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// When 90% of the reports had arrived.
+	P90ReportNs        int64          `protobuf:"varint,12,opt,name=p90_report_ns,json=p90ReportNs" json:"p90_report_ns,omitempty"`
+	SlowestTransit     *ReportTransit `protobuf:"bytes,13,opt,name=slowest_transit,json=slowestTransit" json:"slowest_transit,omitempty"`
+	DeliveryRoundCount uint32         `protobuf:"varint,14,opt,name=delivery_round_count,json=deliveryRoundCount" json:"delivery_round_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StopTiming) Reset() {
@@ -611,6 +615,100 @@ func (x *StopTiming) GetCoalescingLimit() CoalescingLimit {
 	return CoalescingLimit_COALESCING_LIMIT_UNSPECIFIED
 }
 
+func (x *StopTiming) GetP90ReportNs() int64 {
+	if x != nil {
+		return x.P90ReportNs
+	}
+	return 0
+}
+
+func (x *StopTiming) GetSlowestTransit() *ReportTransit {
+	if x != nil {
+		return x.SlowestTransit
+	}
+	return nil
+}
+
+func (x *StopTiming) GetDeliveryRoundCount() uint32 {
+	if x != nil {
+		return x.DeliveryRoundCount
+	}
+	return 0
+}
+
+// ReportTransit divides the time from the creation of a directive to the handling of its report, apart from Report.total_ns.
+type ReportTransit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the controller's directive queue.
+	DirectiveQueueNs int64 `protobuf:"varint,1,opt,name=directive_queue_ns,json=directiveQueueNs" json:"directive_queue_ns,omitempty"`
+	// In the network and the socket queues of both ends, in both directions.
+	NetworkNs int64 `protobuf:"varint,2,opt,name=network_ns,json=networkNs" json:"network_ns,omitempty"`
+	// In the coordinator's event queue.
+	EventQueueNs int64 `protobuf:"varint,3,opt,name=event_queue_ns,json=eventQueueNs" json:"event_queue_ns,omitempty"`
+	// Waiting for the log lines that precede the report.
+	LogWaitNs     int64 `protobuf:"varint,4,opt,name=log_wait_ns,json=logWaitNs" json:"log_wait_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportTransit) Reset() {
+	*x = ReportTransit{}
+	mi := &file_allstop_v1_snapshot_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportTransit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportTransit) ProtoMessage() {}
+
+func (x *ReportTransit) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_snapshot_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportTransit.ProtoReflect.Descriptor instead.
+func (*ReportTransit) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_snapshot_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReportTransit) GetDirectiveQueueNs() int64 {
+	if x != nil {
+		return x.DirectiveQueueNs
+	}
+	return 0
+}
+
+func (x *ReportTransit) GetNetworkNs() int64 {
+	if x != nil {
+		return x.NetworkNs
+	}
+	return 0
+}
+
+func (x *ReportTransit) GetEventQueueNs() int64 {
+	if x != nil {
+		return x.EventQueueNs
+	}
+	return 0
+}
+
+func (x *ReportTransit) GetLogWaitNs() int64 {
+	if x != nil {
+		return x.LogWaitNs
+	}
+	return 0
+}
+
 var File_allstop_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_snapshot_proto_rawDesc = "" +
@@ -664,7 +762,7 @@ const file_allstop_v1_snapshot_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x1f\n" +
 	"\x05Stack\x12\x16\n" +
-	"\x06frames\x18\x01 \x03(\rR\x06frames\"\xd4\x03\n" +
+	"\x06frames\x18\x01 \x03(\rR\x06frames\"\xee\x04\n" +
 	"\n" +
 	"StopTiming\x12)\n" +
 	"\x11first_hit_unix_ns\x18\x01 \x01(\x03R\x0efirstHitUnixNs\x12 \n" +
@@ -680,7 +778,16 @@ const file_allstop_v1_snapshot_proto_rawDesc = "" +
 	"\x11slowest_freeze_ns\x18\t \x01(\x03R\x0fslowestFreezeNs\x12(\n" +
 	"\x10slowest_total_ns\x18\n" +
 	" \x01(\x03R\x0eslowestTotalNs\x12F\n" +
-	"\x10coalescing_limit\x18\v \x01(\x0e2\x1b.allstop.v1.CoalescingLimitR\x0fcoalescingLimitB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x10coalescing_limit\x18\v \x01(\x0e2\x1b.allstop.v1.CoalescingLimitR\x0fcoalescingLimit\x12\"\n" +
+	"\rp90_report_ns\x18\f \x01(\x03R\vp90ReportNs\x12B\n" +
+	"\x0fslowest_transit\x18\r \x01(\v2\x19.allstop.v1.ReportTransitR\x0eslowestTransit\x120\n" +
+	"\x14delivery_round_count\x18\x0e \x01(\rR\x12deliveryRoundCount\"\xa2\x01\n" +
+	"\rReportTransit\x12,\n" +
+	"\x12directive_queue_ns\x18\x01 \x01(\x03R\x10directiveQueueNs\x12\x1d\n" +
+	"\n" +
+	"network_ns\x18\x02 \x01(\x03R\tnetworkNs\x12$\n" +
+	"\x0eevent_queue_ns\x18\x03 \x01(\x03R\feventQueueNs\x12\x1e\n" +
+	"\vlog_wait_ns\x18\x04 \x01(\x03R\tlogWaitNsB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_snapshot_proto_rawDescOnce sync.Once
@@ -694,37 +801,39 @@ func file_allstop_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_snapshot_proto_rawDescData
 }
 
-var file_allstop_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_allstop_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_allstop_v1_snapshot_proto_goTypes = []any{
 	(*Snapshot)(nil),       // 0: allstop.v1.Snapshot
 	(*SnapshotThread)(nil), // 1: allstop.v1.SnapshotThread
 	(*SnapshotNode)(nil),   // 2: allstop.v1.SnapshotNode
 	(*Stack)(nil),          // 3: allstop.v1.Stack
 	(*StopTiming)(nil),     // 4: allstop.v1.StopTiming
-	nil,                    // 5: allstop.v1.SnapshotNode.LabelsEntry
-	(*Hit)(nil),            // 6: allstop.v1.Hit
-	(*ThreadInfo)(nil),     // 7: allstop.v1.ThreadInfo
-	(ThreadState)(0),       // 8: allstop.v1.ThreadState
-	(Activity)(0),          // 9: allstop.v1.Activity
-	(CoalescingLimit)(0),   // 10: allstop.v1.CoalescingLimit
+	(*ReportTransit)(nil),  // 5: allstop.v1.ReportTransit
+	nil,                    // 6: allstop.v1.SnapshotNode.LabelsEntry
+	(*Hit)(nil),            // 7: allstop.v1.Hit
+	(*ThreadInfo)(nil),     // 8: allstop.v1.ThreadInfo
+	(ThreadState)(0),       // 9: allstop.v1.ThreadState
+	(Activity)(0),          // 10: allstop.v1.Activity
+	(CoalescingLimit)(0),   // 11: allstop.v1.CoalescingLimit
 }
 var file_allstop_v1_snapshot_proto_depIdxs = []int32{
 	1,  // 0: allstop.v1.Snapshot.threads:type_name -> allstop.v1.SnapshotThread
 	2,  // 1: allstop.v1.Snapshot.nodes:type_name -> allstop.v1.SnapshotNode
 	3,  // 2: allstop.v1.Snapshot.stacks:type_name -> allstop.v1.Stack
-	6,  // 3: allstop.v1.Snapshot.hits:type_name -> allstop.v1.Hit
+	7,  // 3: allstop.v1.Snapshot.hits:type_name -> allstop.v1.Hit
 	4,  // 4: allstop.v1.Snapshot.timing:type_name -> allstop.v1.StopTiming
-	7,  // 5: allstop.v1.SnapshotThread.info:type_name -> allstop.v1.ThreadInfo
-	8,  // 6: allstop.v1.SnapshotThread.state:type_name -> allstop.v1.ThreadState
-	9,  // 7: allstop.v1.SnapshotThread.activity:type_name -> allstop.v1.Activity
-	5,  // 8: allstop.v1.SnapshotNode.labels:type_name -> allstop.v1.SnapshotNode.LabelsEntry
-	8,  // 9: allstop.v1.SnapshotNode.state:type_name -> allstop.v1.ThreadState
-	10, // 10: allstop.v1.StopTiming.coalescing_limit:type_name -> allstop.v1.CoalescingLimit
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 5: allstop.v1.SnapshotThread.info:type_name -> allstop.v1.ThreadInfo
+	9,  // 6: allstop.v1.SnapshotThread.state:type_name -> allstop.v1.ThreadState
+	10, // 7: allstop.v1.SnapshotThread.activity:type_name -> allstop.v1.Activity
+	6,  // 8: allstop.v1.SnapshotNode.labels:type_name -> allstop.v1.SnapshotNode.LabelsEntry
+	9,  // 9: allstop.v1.SnapshotNode.state:type_name -> allstop.v1.ThreadState
+	11, // 10: allstop.v1.StopTiming.coalescing_limit:type_name -> allstop.v1.CoalescingLimit
+	5,  // 11: allstop.v1.StopTiming.slowest_transit:type_name -> allstop.v1.ReportTransit
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_snapshot_proto_init() }
@@ -739,7 +848,7 @@ func file_allstop_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_snapshot_proto_rawDesc), len(file_allstop_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -518,6 +518,26 @@ func (m *StopTiming) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeliveryRoundCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliveryRoundCount))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.SlowestTransit != nil {
+		size, err := m.SlowestTransit.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6a
+	}
+	if m.P90ReportNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.P90ReportNs))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.CoalescingLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CoalescingLimit))
 		i--
@@ -572,6 +592,59 @@ func (m *StopTiming) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.FirstHitUnixNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstHitUnixNs))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ReportTransit) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ReportTransit) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ReportTransit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogWaitNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogWaitNs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.EventQueueNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EventQueueNs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.NetworkNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NetworkNs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.DirectiveQueueNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectiveQueueNs))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -805,6 +878,38 @@ func (m *StopTiming) SizeVT() (n int) {
 	}
 	if m.CoalescingLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CoalescingLimit))
+	}
+	if m.P90ReportNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.P90ReportNs))
+	}
+	if m.SlowestTransit != nil {
+		l = m.SlowestTransit.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DeliveryRoundCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeliveryRoundCount))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ReportTransit) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.DirectiveQueueNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DirectiveQueueNs))
+	}
+	if m.NetworkNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NetworkNs))
+	}
+	if m.EventQueueNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EventQueueNs))
+	}
+	if m.LogWaitNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogWaitNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2370,6 +2475,207 @@ func (m *StopTiming) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CoalescingLimit |= CoalescingLimit(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field P90ReportNs", wireType)
+			}
+			m.P90ReportNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.P90ReportNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowestTransit", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SlowestTransit == nil {
+				m.SlowestTransit = &ReportTransit{}
+			}
+			if err := m.SlowestTransit.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeliveryRoundCount", wireType)
+			}
+			m.DeliveryRoundCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeliveryRoundCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ReportTransit) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ReportTransit: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ReportTransit: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectiveQueueNs", wireType)
+			}
+			m.DirectiveQueueNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectiveQueueNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NetworkNs", wireType)
+			}
+			m.NetworkNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NetworkNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EventQueueNs", wireType)
+			}
+			m.EventQueueNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EventQueueNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogWaitNs", wireType)
+			}
+			m.LogWaitNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogWaitNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

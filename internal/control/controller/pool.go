@@ -114,6 +114,10 @@ func (c *controller) SendFrame(frame *pb.ControllerFrame, nodes ...ids.Node) {
 	c.registry.SendFrame(frame, nodes...)
 }
 
+func (c *controller) SendControlFrame(frame *pb.ControllerFrame, nodes []ids.Node, recordSend func(nodeIndex int)) {
+	c.registry.SendControlFrame(frame, nodes, recordSend)
+}
+
 func (c *controller) PingNode(node ids.Node, lane transport.Lane) { c.registry.PingNode(node, lane) }
 
 func (c *controller) UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.BuildRecord, error) {

@@ -40,6 +40,10 @@ func (p *encodingPool) SendFrame(frame *pb.ControllerFrame, nodes ...ids.Node) {
 	}
 }
 
+func (p *encodingPool) SendControlFrame(frame *pb.ControllerFrame, nodes []ids.Node, _ func(int)) {
+	p.SendFrame(frame, nodes...)
+}
+
 func (p *encodingPool) UpdateBuild(context.Context, *pb.BuildUpdate) (*pb.BuildRecord, error) {
 	return nil, nil
 }

@@ -42,6 +42,8 @@ type Pool interface {
 	HasBetterController(build ids.Build, nodes []*pb.NodeStatus) bool
 	// SendFrame encodes frame once, before it returns, and never blocks. It skips the nodes without a session.
 	SendFrame(frame *pb.ControllerFrame, nodes ...ids.Node)
+	// SendControlFrame is SendFrame for a directive. It calls recordSend, in any goroutine, when frame leaves for nodes[nodeIndex].
+	SendControlFrame(frame *pb.ControllerFrame, nodes []ids.Node, recordSend func(nodeIndex int))
 	// PingNode exchanges an empty frame with node on its link of that lane. It never blocks.
 	PingNode(node ids.Node, lane transport.Lane)
 	// UpdateBuild retries until update is applied, it is refused with ErrDeposed, or ctx ends.
@@ -212,11 +214,16 @@ func (c *Coordinator) GetDebugServer() *debugserver.Server { return c.debug }
 func (c *Coordinator) HandleNodeChange() { c.placementSignal.NotifyReceiver() }
 
 func (c *Coordinator) sendFrame(frame *pb.ControllerFrame, nodes ...ids.Node) {
+	c.beginSend(frame, nodes)
+	c.pool.SendFrame(frame, nodes...)
+}
+
+// beginSend sets the build and term of frame, and sends it to the client agent if that is among nodes.
+func (c *Coordinator) beginSend(frame *pb.ControllerFrame, nodes []ids.Node) {
 	frame.Build, frame.Term = c.record.Id, c.record.Term
 	if slices.Contains(nodes, ids.ClientNode) {
 		c.client.sendFrame(frame)
 	}
-	c.pool.SendFrame(frame, nodes...)
 }
 
 func (c *Coordinator) updateBuild(ctx context.Context, update *pb.BuildUpdate) error {

@@ -25,10 +25,10 @@ func (c *Coordinator) HandleFrame(node ids.Node, frame *pb.NodeFrame) {
 	switch kind := frame.Kind.(type) {
 	case *pb.NodeFrame_Report:
 		// The work that is linear in a report's threads runs in parallel, outside the loop.
-		report := snapshot.PrepareReport(kind.Report)
+		report := &receivedReport{receiveTime: time.Now(), Report: snapshot.PrepareReport(kind.Report)}
 		c.loop.PostEvent(eventloop.Control, func() {
 			if m := c.members[node]; m != nil {
-				m.heldReport = report
+				m.heldReport, report.dequeueTime = report, time.Now()
 				c.releaseReport(node, m)
 			}
 		})
@@ -84,7 +84,7 @@ func (c *Coordinator) HandleTimeout() { c.debug.HandleTimeout(time.Now()) }
 func (c *Coordinator) ExecuteEffects() (deadline time.Time) {
 	effects := c.debug.TakeEffects()
 	for _, broadcast := range effects.Directives {
-		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Directive{Directive: broadcast.Directive}}, broadcast.Nodes...)
+		c.sendDirective(broadcast)
 	}
 	if len(effects.Directives) > 0 {
 		c.debug.HandleDirectivesSent(time.Now())
@@ -162,7 +162,9 @@ func (c *Coordinator) releaseReport(node ids.Node, m *member) {
 		return
 	}
 	m.heldReport = nil
-	c.debug.HandleReport(node, report, time.Now())
+	now := time.Now()
+	c.recordTransit(node, m.stopDirective, report, now)
+	c.debug.HandleReport(node, report.Report, now)
 }
 
 func (c *Coordinator) applyEvents(node ids.Node, m *member, events *pb.BuildEvents) {

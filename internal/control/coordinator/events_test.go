@@ -50,6 +50,8 @@ func (emptyPool) HasBetterController(ids.Build, []*pb.NodeStatus) bool { return 
 func (emptyPool) ListNodes() []*pb.NodeStatus                          { return nil }
 func (emptyPool) SendFrame(*pb.ControllerFrame, ...ids.Node)           {}
 
+func (emptyPool) SendControlFrame(*pb.ControllerFrame, []ids.Node, func(int)) {}
+
 // recordingPool keeps the frames that are sent.
 type recordingPool struct {
 	emptyPool

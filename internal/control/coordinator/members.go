@@ -7,7 +7,6 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/control/eventloop"
-	"allstop/internal/stop/snapshot"
 )
 
 // member is a node that owns a shard of the build, or is to take one over.
@@ -15,7 +14,9 @@ type member struct {
 	// eventSequence is that of the last events applied.
 	eventSequence uint64
 	// heldReport waits for the log lines and logpoint outputs that precede it.
-	heldReport *snapshot.Report
+	heldReport *receivedReport
+	// stopDirective is the last directive for which an epoch awaited the node's report; nil before the first.
+	stopDirective *sentDirective
 	// ended is set once the node has confirmed that the build's commands are dead.
 	ended bool
 	// survivors describes the processes that the node could not kill.

@@ -43,4 +43,11 @@ type timingBody struct {
 	SlowestFreezeNs int64  `json:"slowestFreezeNs"`
 	SlowestTotalNs  int64  `json:"slowestTotalNs"`
 	CoalescingLimit string `json:"coalescingLimit,omitempty"`
+
+	P90ReportNs             int64  `json:"p90ReportNs"`
+	SlowestDirectiveQueueNs int64  `json:"slowestDirectiveQueueNs"`
+	SlowestNetworkNs        int64  `json:"slowestNetworkNs"`
+	SlowestEventQueueNs     int64  `json:"slowestEventQueueNs"`
+	SlowestLogWaitNs        int64  `json:"slowestLogWaitNs"`
+	DeliveryRoundCount      uint32 `json:"deliveryRoundCount"`
 }

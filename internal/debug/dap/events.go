@@ -205,14 +205,15 @@ func (a *adapter) scheduleNameRefresh() {
 
 func (a *adapter) writeStopped(allThreadsStopped bool) {
 	snapshot, hit := a.stop.GetSnapshot(), a.stop.GetPrimaryHit()
-	timing := snapshot.Timing
+	timing, transit := snapshot.Timing, snapshot.Timing.GetSlowestTransit()
 	body := stoppedBody{
 		Reason: formatStopReason(hit), Description: a.stop.DescribeStop(), ThreadID: a.focusThread, AllThreadsStopped: allThreadsStopped,
 		Epoch: snapshot.Epoch, Revision: snapshot.Revision, Complete: snapshot.Complete, HitCount: a.hitCount,
 		Timing: timingBody{
 			timing.GetFirstHitUnixNs(), timing.GetOpenUnixNs(), timing.GetBroadcastNs(), timing.GetMedianReportNs(), timing.GetLastReportNs(),
 			timing.GetPublishNs(), string(timing.GetSlowestNode()), timing.GetSlowestParkNs(), timing.GetSlowestFreezeNs(), timing.GetSlowestTotalNs(),
-			coalescingLimitNames[int32(timing.GetCoalescingLimit())],
+			coalescingLimitNames[int32(timing.GetCoalescingLimit())], timing.GetP90ReportNs(),
+			transit.GetDirectiveQueueNs(), transit.GetNetworkNs(), transit.GetEventQueueNs(), transit.GetLogWaitNs(), timing.GetDeliveryRoundCount(),
 		},
 	}
 	if a.editor.hasNarrowLabels {

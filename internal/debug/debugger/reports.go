@@ -296,13 +296,24 @@ func (s *Stop) writeTiming(text *strings.Builder) {
 	fmt.Fprintf(text, "Since epoch %d opened, on the coordinator:\n", s.snapshot.Epoch)
 	writePhase("stop sent to all nodes", timing.GetBroadcastNs())
 	writePhase("half of the nodes reported", timing.GetMedianReportNs())
+	writePhase("90% of the nodes reported", timing.GetP90ReportNs())
 	writePhase("last node reported", timing.GetLastReportNs())
 	writePhase("snapshot published", timing.GetPublishNs())
+	if count := timing.GetDeliveryRoundCount(); count > 0 {
+		fmt.Fprintf(text, "The nodes ran %s.\n", FormatCount(int(count), "delivery round"))
+	}
 	if timing.GetSlowestNode() != "" {
 		fmt.Fprintf(text, "Since the slowest node, %s, received the stop:\n", safetext.EscapeLine(string(timing.SlowestNode)))
 		writePhase("threads parked", timing.SlowestParkNs)
 		writePhase("commands frozen", timing.SlowestFreezeNs)
 		writePhase("report sent", timing.SlowestTotalNs)
+	}
+	if transit := timing.GetSlowestTransit(); transit != nil {
+		text.WriteString("Its directive and its report spent:\n")
+		writePhase("in the directive queue", transit.DirectiveQueueNs)
+		writePhase("in the network", transit.NetworkNs)
+		writePhase("in the event queue", transit.EventQueueNs)
+		writePhase("waiting for log lines", transit.LogWaitNs)
 	}
 }
 

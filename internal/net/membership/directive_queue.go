@@ -38,7 +38,20 @@ type directiveQueue struct {
 // pendingPacket holds the frames that wait for one link; none once it has been sent.
 type pendingPacket struct {
 	link   messageSender
-	frames []transport.Message
+	frames []queuedFrame
+}
+
+// broadcast is one frame for several links.
+type broadcast struct {
+	frame    transport.Message
+	isUrgent bool
+	// recordSend, unless nil, runs under the queue's mutex just before the frame leaves the queue for the link with that index.
+	recordSend func(linkIndex int)
+}
+
+type queuedFrame struct {
+	*broadcast
+	linkIndex int
 }
 
 // newDirectiveQueue returns a queue without a limit.
@@ -55,18 +68,21 @@ func (q *directiveQueue) setRate(packetRate rate.Limit) {
 	q.headBudget.SetLimit(packetRate / deferrableShare)
 }
 
-// sendBroadcast never blocks. frame must not change afterwards.
-func (q *directiveQueue) sendBroadcast(frame transport.Message, links []messageSender, isUrgent bool) {
+// sendBroadcast never blocks. b must not change afterwards. It skips the nil elements of links.
+func (q *directiveQueue) sendBroadcast(b *broadcast, links []messageSender) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for index, link := range links {
+		if link == nil {
+			continue
+		}
 		if q.byLink[link] == nil {
 			q.byLink[link] = &pendingPacket{link: link}
 		}
 		packet := q.byLink[link]
-		packet.frames = append(packet.frames, frame)
+		packet.frames = append(packet.frames, queuedFrame{b, index})
 		switch {
-		case isUrgent:
+		case b.isUrgent:
 			q.urgent = append(q.urgent, packet)
 		case index == 0 && q.headBudget.Allow():
 			q.sendOverBudget(packet)
@@ -118,8 +134,11 @@ func (q *directiveQueue) sendOverBudget(packet *pendingPacket) {
 }
 
 func (q *directiveQueue) sendPacket(packet *pendingPacket) {
-	for _, frame := range packet.frames {
-		packet.link.SendMessage(frame)
+	for _, queued := range packet.frames {
+		if queued.recordSend != nil {
+			queued.recordSend(queued.linkIndex)
+		}
+		packet.link.SendMessage(queued.frame)
 	}
 	packet.frames = nil
 	delete(q.byLink, packet.link)

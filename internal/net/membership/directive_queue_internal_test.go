@@ -27,12 +27,12 @@ func recordBroadcasts(t *testing.T, broadcasts ...[2]string) (order string) {
 		var record []string
 		q := newDirectiveQueue(2)
 		q.setRate(100)
-		for _, broadcast := range broadcasts {
+		for _, fields := range broadcasts {
 			var links []messageSender
-			for _, name := range broadcast[1] {
+			for _, name := range fields[1] {
 				links = append(links, recordingLink{name, &record})
 			}
-			q.sendBroadcast(transport.RawMessage(broadcast[0]), links, broadcast[0][0] == '!')
+			q.sendBroadcast(&broadcast{frame: transport.RawMessage(fields[0]), isUrgent: fields[0][0] == '!'}, links)
 		}
 		time.Sleep(time.Second)
 		synctest.Wait()

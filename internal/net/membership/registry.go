@@ -249,22 +249,14 @@ func (r *Registry) HasSession(node ids.Node) bool {
 // SendFrame encodes frame once, and queues it on each node's link for its kind. It never blocks or calls a handler,
 // and skips a node that has no session.
 func (r *Registry) SendFrame(frame *pb.ControllerFrame, nodes ...ids.Node) {
-	r.pacer.recordFrame(frame.Build, time.Now())
-	isControl := frame.GetDirective() != nil || frame.GetMissedStop()
-	var message transport.Message = &pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_Build{Build: frame}}
-	if len(nodes) > 1 || isControl {
-		encoded, _ := transport.AppendMessage(nil, message) // The generated encoder has no failure path.
-		message = transport.RawMessage(encoded)
-	}
-	if isControl {
-		links := make([]messageSender, 0, len(nodes))
-		for _, node := range nodes {
-			if link := r.findLink(node, transport.LaneControl); link != nil {
-				links = append(links, link)
-			}
-		}
-		r.pacer.directives.sendBroadcast(message, links, frame.GetDirective().GetMode() != pb.Mode_MODE_RUN)
+	if frame.GetDirective() != nil || frame.GetMissedStop() {
+		r.SendControlFrame(frame, nodes, nil)
 		return
+	}
+	r.pacer.recordFrame(frame.Build, time.Now())
+	var message transport.Message = &pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_Build{Build: frame}}
+	if len(nodes) > 1 {
+		message = encodeBuildFrame(frame)
 	}
 	send := (*transport.Link).SendMessage
 	if isInteractive(frame) {
@@ -275,6 +267,26 @@ func (r *Registry) SendFrame(frame *pb.ControllerFrame, nodes ...ids.Node) {
 			send(link, message)
 		}
 	}
+}
+
+// SendControlFrame is SendFrame for the control links. recordSend, unless nil, runs when the frame leaves the directive
+// queue for the node with that index in nodes. It may run in any goroutine, and must not block.
+func (r *Registry) SendControlFrame(frame *pb.ControllerFrame, nodes []ids.Node, recordSend func(nodeIndex int)) {
+	r.pacer.recordFrame(frame.Build, time.Now())
+	links := make([]messageSender, len(nodes))
+	for index, node := range nodes {
+		if link := r.findLink(node, transport.LaneControl); link != nil {
+			links[index] = link
+		}
+	}
+	isUrgent := frame.GetDirective().GetMode() != pb.Mode_MODE_RUN
+	r.pacer.directives.sendBroadcast(&broadcast{frame: encodeBuildFrame(frame), isUrgent: isUrgent, recordSend: recordSend}, links)
+}
+
+func encodeBuildFrame(frame *pb.ControllerFrame) transport.RawMessage {
+	// The generated encoder has no failure path.
+	encoded, _ := transport.AppendMessage(nil, &pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_Build{Build: frame}})
+	return encoded
 }
 
 // PingNode sends an empty frame on the node's link of that lane, which the node answers with one. The two packets

@@ -129,6 +129,14 @@ func (c *Coordinator) HandleDirectivesSent(now time.Time) {
 	}
 }
 
+// GetCollectionState returns when the epoch opened and its number of delivery rounds so far. openTime is zero unless it collects reports.
+func (c *Coordinator) GetCollectionState() (openTime time.Time, deliveryRoundCount int) {
+	if c.phase != PhaseStopping {
+		return time.Time{}, 0
+	}
+	return c.stop.openTime, c.stop.deliveryRoundCount
+}
+
 // pingAwaitedMembers makes TCP detect a lost directive or report. A repeated directive would too, but costs a slow node a second report.
 func (c *Coordinator) pingAwaitedMembers(now time.Time) {
 	c.stop.pingCount, c.stop.nextPingTime = c.stop.pingCount+1, now.Add(pingInterval)
@@ -196,6 +204,8 @@ func (s *stop) recordReport(node ids.Node, report *snapshot.Report, now time.Tim
 	s.reportDurations = append(s.reportDurations, now.Sub(s.openTime))
 	timing := s.timing
 	timing.MedianReportNs = int64(s.reportDurations[len(s.reportDurations)/2])
+	timing.P90ReportNs = int64(s.reportDurations[len(s.reportDurations)*9/10])
+	timing.SlowestTransit, timing.DeliveryRoundCount = report.Transit, uint32(s.deliveryRoundCount)
 	timing.LastReportNs, timing.SlowestNode = int64(now.Sub(s.openTime)), node
 	timing.SlowestParkNs, timing.SlowestFreezeNs, timing.SlowestTotalNs = report.ParkNs, report.FreezeNs, report.TotalNs
 }

@@ -26,7 +26,9 @@ type Report struct {
 	RetainedMessages []*pb.PendingMessage
 	// UnconfirmedCount is the number of threads that were slow to stop, or were still replaying.
 	UnconfirmedCount int
-	shards           []ShardReport
+	// Transit is nil for the report of a client agent.
+	Transit *pb.ReportTransit
+	shards  []ShardReport
 }
 
 // ShardReport is the part of a Report about one shard. It repeats what the merge reads in contiguous
