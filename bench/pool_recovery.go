@@ -50,6 +50,9 @@ func (s *poolSession) pauseUntilComplete(ctx context.Context) error {
 			if err := s.runOperation(ctx, listingLabel, func(ctx context.Context) error { return s.listStop(ctx, stopped, func() {}) }); err != nil {
 				return err
 			}
+		} else {
+			fmt.Printf("%3.0f s: %s: a new stop is partial %.2f s after the fault: %+v\n",
+				time.Since(s.startTime).Seconds(), s.build, stopped.Time.Sub(s.probe.faultTime).Seconds(), stopped.Timing)
 		}
 		if err := s.resumeBuild(ctx, stopped); err != nil || stopped.Complete {
 			return err

@@ -162,9 +162,11 @@ func (p *placer) commitPlan(ctx context.Context, plan *plan) error {
 	if len(update.Shards) == 0 && update.ThreadIdLimit == 0 {
 		return nil
 	}
+	startTime := time.Now()
 	if err := p.c.updateBuild(ctx, update); err != nil {
 		return err
 	}
+	commitDuration := time.Since(startTime)
 	p.threadIDLimit = max(p.threadIDLimit, ids.Thread(update.ThreadIdLimit))
 	for _, record := range plan.changed {
 		if current, active := record.Current, record.Active; current.GetGeneration() != active.GetGeneration() {
@@ -179,8 +181,24 @@ func (p *placer) commitPlan(ctx context.Context, plan *plan) error {
 	}
 	if len(plan.changed) > 0 {
 		p.c.loop.RunEvent(func() { p.c.publishShards(plan.shards) })
+		plan.logRound(p.c.record.Id, commitDuration)
 		// A shard that was activated in this round may need another backup.
 		p.c.placementSignal.NotifyReceiver()
 	}
 	return nil
+}
+
+// logRound shows the progress of a recovery. It logs nothing for a round that only adds shards.
+func (p *plan) logRound(build ids.Build, commitDuration time.Duration) {
+	if p.now.IsZero() || !slices.ContainsFunc(p.changed, func(record *pb.Shard) bool { return record.Current.GetGeneration() > 1 }) {
+		return
+	}
+	var recoveringCount, copyingCount int
+	for _, record := range p.shards {
+		isSameOwner := record.Current.GetOwner().EqualVT(record.Active.GetOwner())
+		recoveringCount += countTrue(!isSameOwner)
+		copyingCount += countTrue(isSameOwner && record.Current.GetGeneration() != record.Active.GetGeneration())
+	}
+	slog.Info("placement round", "build", build, "changed_count", len(p.changed), "recovering_count", recoveringCount, "copying_count", copyingCount,
+		"commit_ms", commitDuration.Milliseconds(), "duration_ms", time.Since(p.now).Milliseconds())
 }
