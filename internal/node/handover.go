@@ -47,7 +47,9 @@ type handover struct {
 	// commandClockNs is the last reading of the build's command clock, which has had it since commandClockTime.
 	commandClockNs   int64
 	commandClockTime time.Time
-	isParking        bool
+	// admitsCommands is set for an optional handover until the first moment at which the shard runs no command.
+	admitsCommands bool
+	isParking      bool
 	// parkTime is when isParking last changed.
 	parkTime time.Time
 	frozen   *pb.FrozenShard
@@ -62,7 +64,7 @@ func (h *handover) isFrozen() bool { return h != nil && h.frozen != nil }
 
 // defersCommand reports whether request is to start on the successor. One that is too large for it runs here, and delays the handover.
 func (h *handover) defersCommand(request *pb.CommandRequest) bool {
-	return h != nil && (h.successor == nil || executor.FitsNode(h.successor, request))
+	return h != nil && !h.admitsCommands && (h.successor == nil || executor.FitsNode(h.successor, request))
 }
 
 // isHeldByHandover reports whether the thread must stay at its safe point. A step that has begun before the freeze ends on this node.
@@ -79,20 +81,38 @@ func (b *build) followHandover(host *shardHost, record *pb.Handover) {
 	}
 	host.handover = nil
 	if record != nil {
-		host.handover = &handover{record: record, commandClockNs: b.commandClock.ReadNs(), commandClockTime: time.Now()}
+		host.handover = &handover{record: record, commandClockNs: b.commandClock.ReadNs(), commandClockTime: time.Now(), admitsCommands: record.IsOptional}
 		for _, node := range b.node.agent.ListNodes() {
 			if node.Record.Peer.EqualVT(record.Log.Owner) {
 				host.handover.successor = node.Record
 			}
 		}
-		for _, t := range host.threads {
-			t.withdrawJob()
-		}
+		host.withdrawJobs()
 		b.balancer.scheduleStatus()
 	}
 	if previous != nil {
 		previous.waiters.RetryTasks()
 		b.applyHold(host)
+	}
+}
+
+// endAdmissionIfIdle leaves the further commands of an optional handover to the successor, once no running command would delay them.
+func (h *shardHost) endAdmissionIfIdle() {
+	if h.handover == nil || !h.handover.admitsCommands {
+		return
+	}
+	for _, t := range h.threads {
+		if t.job.GetCommand() != nil {
+			return
+		}
+	}
+	h.handover.admitsCommands = false
+	h.withdrawJobs()
+}
+
+func (h *shardHost) withdrawJobs() {
+	for _, t := range h.threads {
+		t.withdrawJob()
 	}
 }
 
@@ -129,7 +149,7 @@ func (t *thread) withdrawJob() {
 // waitForAdmission passes the gate once this node may start job. Load balancing can move the thread meanwhile.
 func (t *threadRun) waitForAdmission(job *executor.Job) error {
 	h := t.host
-	for h.handover.defersCommand(job.Request) {
+	for h.endAdmissionIfIdle(); h.handover.defersCommand(job.Request); {
 		if t.fitsEveryCandidate() {
 			t.build.balancer.addThread(t.thread)
 			t.build.balancer.scheduleStatus()
@@ -152,7 +172,10 @@ func (b *build) awaitsCommands(host *shardHost) bool {
 	if !h.record.AwaitsCommands || b.node.departure.hasGivenUpCommands.Load() {
 		return false
 	}
-	if now.Sub(h.commandClockTime) >= frozenCommandTimeout {
+	if h.admitsCommands {
+		return true
+	}
+	if !h.record.IsOptional && now.Sub(h.commandClockTime) >= frozenCommandTimeout {
 		return host.hasCrashedCommand()
 	}
 	isSuccessorSmaller := !h.defersCommand(&pb.CommandRequest{Cpus: b.node.record.Slots, MemoryMib: b.node.record.MemoryMib})
@@ -181,6 +204,7 @@ func (b *build) tryFreeze(host *shardHost) {
 	if h.isFrozen() {
 		return
 	}
+	host.endAdmissionIfIdle()
 	if isParking := host.isActive && !b.awaitsCommands(host); isParking != h.isParking {
 		h.isParking, h.parkTime = isParking, time.Now()
 		b.applyHold(host)

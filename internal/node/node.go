@@ -315,16 +315,12 @@ func (n *node) handleFrame(session *membership.Session, frame *pb.ControllerFram
 	case frame.GetMissedStop():
 		n.health.RecordMissedStop()
 	case frame.GetWasOutlier():
-		n.health.RecordOutlier()
 	case frame.GetTunnelOffer() != nil:
 		go n.server.AcceptTunnel(n.ctx, n.dialer, frame.GetTunnelOffer().ControllerAddress, frame.GetTunnelOffer().Token)
 	case frame.GetAssignment().GetRevokeShards() && n.findBuild(frame.Build) == nil:
 	default:
 		if b := n.openBuild(frame.Build); b != nil {
 			b.handleFrame(session, frame)
-		}
-		if frame.GetDirective().GetMode() == pb.Mode_MODE_STOP {
-			n.health.CountStop()
 		}
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -15,7 +17,54 @@ import (
 
 	"allstop/test/dapclient"
 	"allstop/test/harness"
+	"allstop/test/harness/e2e"
 )
+
+func TestLeavingALaggingNodeEndsAndDelaysNoCommand(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	p := startHandoverPool(t, 3, "--slots", "2")
+	build := p.submitProgram(`
+def repeat_command(node_name):
+    while get_node().name == node_name:
+        run_command(["sh", "-c", 'echo tick >> "$0.ticks"', get_param("release")])
+        sleep_ms(100)
+def main():
+    node_name = get_node().name
+    threads = [spawn_thread(repeat_command, node_name) for _ in range(6)]
+    run_command(["sh", "-c", 'echo run >> "$0.runs"; until [ -e "$0" ]; do sleep 0.05; done', get_param("release")])
+    return [join_thread(thread) for thread in threads] and "moved"
+`)
+	countTicks := func() int { return strings.Count(e2e.ReadFile(p.releasePath+".ticks"), "tick") }
+	e2e.WaitForFile(t, p.releasePath+".runs")
+	e2e.WaitForFile(t, p.releasePath+".ticks")
+	node := p.findNode(p.Client.PauseBuild(build), "main")
+	p.Client.RunAllstop("resume", build).RequireSuccess(t)
+	defer startStalls(t, node.GetPID(), lagScenario{stallDuration: 270 * time.Millisecond, runDuration: 60 * time.Millisecond})()
+	p.waitForHandoverPlan()
+
+	p.Client.RunAllstop("pause", build).RequireSuccess(t)
+	time.Sleep(3 * time.Second) // A drain gives up commands that a stop has frozen for 2 s.
+	p.Client.RunAllstop("resume", build).RequireSuccess(t)
+	tickCount := countTicks()
+	harness.WaitUntil(t, "further commands run beside that of main", func() bool { return countTicks() >= tickCount+5 })
+	p.requireResult(build, `"moved"`)
+	require.Equal(t, 1, p.countRuns())
+}
+
+// startStalls suspends the process pid periodically, until stop is called.
+func startStalls(t *testing.T, pid int, scenario lagScenario) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	group.Go(func() {
+		for ctx.Err() == nil {
+			_ = syscall.Kill(pid, syscall.SIGSTOP)
+			time.Sleep(scenario.stallDuration)
+			_ = syscall.Kill(pid, syscall.SIGCONT)
+			time.Sleep(scenario.runDuration)
+		}
+	})
+	return func() { cancel(); group.Wait() }
+}
 
 func TestThreadsLeaveALaggingNodeWhileItIsAlive(t *testing.T) {
 	// The agent runs for a tenth of the time, as under a CPU quota. Missed stops would be a second reason to leave.
@@ -76,16 +125,7 @@ def main():
 	require.False(t, hasLeft())
 	coordinator, logPath := connectToCoordinator(t, cluster)
 
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	go func() {
-		for ctx.Err() == nil {
-			_ = syscall.Kill(member.PID, syscall.SIGSTOP)
-			time.Sleep(scenario.stallDuration)
-			_ = syscall.Kill(member.PID, syscall.SIGCONT)
-			time.Sleep(scenario.runDuration)
-		}
-	}()
+	defer startStalls(t, member.PID, scenario)()
 	if !scenario.hasStops {
 		movePattern := regexp.MustCompile(`"shard handover planned".*"from":"node-1","to":"node-[^1]`)
 		harness.WaitUntil(t, "a shard leaves "+member.Name, func() bool {

@@ -2,7 +2,6 @@ package stops_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -43,29 +42,6 @@ def main():
 		require.NoError(t, s.ContinueBuild(s.Context, stopped.ThreadId))
 	}
 	knownbug.AllowFailure(t, "stop-rounds", 0, partialCount)
-}
-
-func TestNodeIsNotBlamedForTheSizeOfABuild(t *testing.T) {
-	harness.SkipUnlessLong(t)
-	cluster := harness.StartCluster(t, 6)
-	build := cluster.SubmitProgram(`
-def wait_for_message():
-    receive_message()
-def main():
-    for _ in range(12):
-        spawn_thread(wait_for_message)
-    last = [spawn_thread(wait_for_message, labels = {"os": "windows"}) for _ in range(200000)][-1]
-    send_message(last, None)
-    join_thread(last)
-    print("spawned")
-    receive_message()
-`)
-	cluster.WaitForLog(build, "spawned")
-	for range 6 {
-		cluster.RunAllstop("pause", build).RequireSuccess(t)
-		cluster.RunAllstop("resume", build).RequireSuccess(t)
-	}
-	knownbug.AllowFailure(t, "false-lag", false, strings.Contains(cluster.RunAllstop("nodes").RequireSuccess(t), "impaired"))
 }
 
 func TestStopIsCompleteWhileALargeMessageIsDecoded(t *testing.T) {

@@ -968,8 +968,10 @@ type Handover struct {
 	Log *LogConfiguration `protobuf:"bytes,1,opt,name=log" json:"log,omitempty"`
 	// The owner lets its running commands finish first.
 	AwaitsCommands bool `protobuf:"varint,2,opt,name=awaits_commands,json=awaitsCommands" json:"awaits_commands,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The owner stays in service, so the handover ends no command, and delays none while another one runs.
+	IsOptional    bool `protobuf:"varint,3,opt,name=is_optional,json=isOptional" json:"is_optional,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Handover) Reset() {
@@ -1012,6 +1014,13 @@ func (x *Handover) GetLog() *LogConfiguration {
 func (x *Handover) GetAwaitsCommands() bool {
 	if x != nil {
 		return x.AwaitsCommands
+	}
+	return false
+}
+
+func (x *Handover) GetIsOptional() bool {
+	if x != nil {
+		return x.IsOptional
 	}
 	return false
 }
@@ -2124,10 +2133,12 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x12larger_predecessor\x18\x06 \x01(\v2\x10.allstop.v1.PeerR\x11largerPredecessor\x1a;\n" +
 	"\rSelectorEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"c\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x84\x01\n" +
 	"\bHandover\x12.\n" +
 	"\x03log\x18\x01 \x01(\v2\x1c.allstop.v1.LogConfigurationR\x03log\x12'\n" +
-	"\x0fawaits_commands\x18\x02 \x01(\bR\x0eawaitsCommands\"\xef\x01\n" +
+	"\x0fawaits_commands\x18\x02 \x01(\bR\x0eawaitsCommands\x12\x1f\n" +
+	"\vis_optional\x18\x03 \x01(\bR\n" +
+	"isOptional\"\xef\x01\n" +
 	"\x10LogConfiguration\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +

@@ -32,7 +32,8 @@ func (p *plan) beginHandover(record *pb.Shard, successor *pb.NodeStatus, awaitsC
 		return false
 	}
 	log := &pb.LogConfiguration{Generation: current.Generation + 1, Owner: successor.Record.Peer, Backups: backups, FollowsHandover: true}
-	p.setLogs(record, current, record.Active, &pb.Handover{Log: log, AwaitsCommands: awaitsCommands})
+	isOptional := awaitsCommands && isLagging(p.nodes.findStatus(current.Owner))
+	p.setLogs(record, current, record.Active, &pb.Handover{Log: log, AwaitsCommands: awaitsCommands, IsOptional: isOptional})
 	p.shardCounts[log.Owner.Name]++
 	return true
 }
@@ -68,6 +69,7 @@ func renewHandover(record *pb.Shard, current *pb.LogConfiguration) *pb.Handover 
 	return &pb.Handover{
 		Log:            &pb.LogConfiguration{Generation: current.Generation + 1, Owner: log.Owner, Backups: log.Backups, FollowsHandover: true},
 		AwaitsCommands: record.Handover.AwaitsCommands,
+		IsOptional:     record.Handover.IsOptional,
 	}
 }
 
@@ -105,7 +107,7 @@ func (p *plan) advanceHandover(record *pb.Shard, owner *pb.NodeStatus, readyGene
 		if !p.isStopping {
 			p.completeHandover(record, owner, successor)
 		}
-	case handover.AwaitsCommands && !owner.Record.Draining, p.hasHandoverTimedOut(record):
+	case handover.IsOptional && !isLagging(owner), handover.AwaitsCommands && !handover.IsOptional && !owner.Record.Draining, p.hasHandoverTimedOut(record):
 		p.abandonHandover(record)
 	case !canSucceed:
 		if !owner.Record.Draining || !p.drainShard(record, owner) {

@@ -18,11 +18,16 @@ const (
 	outlierDivisor = 16
 )
 
+// isLagging is false for a node that is draining.
+func isLagging(node *pb.NodeStatus) bool {
+	return isUsable(node) && node.Impairment.GetKind() == pb.ImpairmentKind_IMPAIRMENT_KIND_LAG
+}
+
 // ignoreCommonLag returns nodes without their lag if many have it. The pool is then overloaded, and moves would add to that.
 func ignoreCommonLag(nodes []*pb.NodeStatus) []*pb.NodeStatus {
 	var laggingIndexes []int
 	for index, node := range nodes {
-		if isUsable(node) && node.Impairment.GetKind() == pb.ImpairmentKind_IMPAIRMENT_KIND_LAG {
+		if isLagging(node) {
 			laggingIndexes = append(laggingIndexes, index)
 		}
 	}
@@ -92,7 +97,7 @@ func (p *plan) evictShard(record *pb.Shard, owner *pb.NodeStatus) {
 		p.evictionCounts[key]++
 	}
 	if kind == pb.ImpairmentKind_IMPAIRMENT_KIND_LAG {
-		p.beginHandover(record, successor, false)
+		p.beginHandover(record, successor, true)
 	} else {
 		// The owner may be unable to take part in a handover.
 		p.reassignShard(record, successor)

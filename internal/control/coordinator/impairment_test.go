@@ -85,6 +85,23 @@ func TestShardsStayIfManyNodesLag(t *testing.T) {
 	require.NotEmpty(t, pool.repairShards(false).changed)
 }
 
+func TestHandoverOffALaggingNodeIsOptionalAndEndsWithTheLag(t *testing.T) {
+	pool := newTestPool(8, 1)
+	pool.placeThreads(nil, 1)
+	pool.settleShards()
+	owner := pool.findNode(pool.shards[0].Current.Owner)
+	owner.Impairment = &pb.Impairment{Kind: pb.ImpairmentKind_IMPAIRMENT_KIND_LAG}
+	pool.repairShards(false)
+	require.True(t, pool.shards[0].Handover.AwaitsCommands)
+	require.True(t, pool.shards[0].Handover.IsOptional)
+	require.Empty(t, pool.repairShards(false).changed)
+
+	owner.Impairment = nil
+	pool.repairShards(false)
+	require.Nil(t, pool.shards[0].Handover)
+	require.Same(t, owner, pool.findNode(pool.shards[0].Current.Owner))
+}
+
 func TestBuildsThatLeaveANodeTogetherChooseDifferentOwners(t *testing.T) {
 	owners := map[ids.Node]bool{}
 	for range 40 {

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -40,14 +39,15 @@ type Monitor struct {
 	reasons map[pb.ImpairmentKind]string
 
 	// lagMutex guards lag, and orders the calls of setImpairment for it.
-	lagMutex  sync.Mutex
-	lag       lagMeter
-	stopCount atomic.Uint64
+	lagMutex sync.Mutex
+	lag      lagMeter
+	// missedStop starts the checks of monitorStalls.
+	missedStop wakeup.Signal
 }
 
 // NewMonitor returns a monitor for the node whose data is in directory.
 func NewMonitor(directory string, runner *command.Runner) *Monitor {
-	m := &Monitor{directory: directory, runner: runner, disk: diskGuard{runner: runner}, reasons: map[pb.ImpairmentKind]string{}}
+	m := &Monitor{directory: directory, runner: runner, disk: diskGuard{runner: runner}, reasons: map[pb.ImpairmentKind]string{}, missedStop: wakeup.NewSignal()}
 	m.CheckDisk() // The first heartbeat already has the result.
 	return m
 }
@@ -96,13 +96,14 @@ func (m *Monitor) MonitorResources(ctx context.Context, reclaimSpace func()) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { m.monitorWrites(ctx) })
+	group.Go(func() { m.monitorStalls(ctx) })
 	for {
 		// A fixed interval could stay in phase with the period of a CPU quota.
-		dueTime := time.Now().Add(resourceCheckInterval/2 + rand.N(resourceCheckInterval))
-		if !wakeup.SleepFor(ctx, time.Until(dueTime)) {
+		stall, isDone := measureStall(ctx, resourceCheckInterval/2+rand.N(resourceCheckInterval))
+		if isDone {
 			return
 		}
-		m.updateLag(func(now time.Time) { m.lag.addWakeupDelay(now.Sub(dueTime)) })
+		m.updateLag(func(time.Time) { m.lag.addPeriodicCheck(stall) })
 		if m.CheckDisk() {
 			reclaimSpace()
 		}
@@ -112,14 +113,25 @@ func (m *Monitor) MonitorResources(ctx context.Context, reclaimSpace func()) {
 }
 
 // RecordMissedStop records that a coordinator has published a stop without this node's report.
-func (m *Monitor) RecordMissedStop() { m.updateLag(m.lag.addMissedStop) }
+func (m *Monitor) RecordMissedStop() {
+	m.updateLag(m.lag.addMissedStop)
+	m.missedStop.NotifyReceiver()
+}
 
-// CountStop follows each directive to stop.
-func (m *Monitor) CountStop() { m.stopCount.Add(1) }
-
-// RecordOutlier records that this node's report was among the slowest of a stop.
-func (m *Monitor) RecordOutlier() {
-	m.updateLag(func(now time.Time) { m.lag.outliers.addOutlier(m.stopCount.Load(), now) })
+// monitorStalls finds out, after a missed stop, whether the machine is the cause. It returns when ctx ends.
+func (m *Monitor) monitorStalls(ctx context.Context) {
+	for m.missedStop.WaitForNotification(ctx, nil) {
+		for needsChecks := true; needsChecks; {
+			stall, isDone := measureStall(ctx, stallCheckInterval)
+			if isDone {
+				return
+			}
+			m.updateLag(func(now time.Time) {
+				m.lag.addStallCheck(stall, now)
+				needsChecks = m.lag.needsStallChecks(now)
+			})
+		}
+	}
 }
 
 func (m *Monitor) updateLag(update func(now time.Time)) {

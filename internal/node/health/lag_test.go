@@ -10,7 +10,7 @@ import (
 func TestLagNeedsRepeatedDelaysAndDoesNotFlap(t *testing.T) {
 	var meter lagMeter
 	addDelay := func(delay time.Duration) string {
-		meter.addWakeupDelay(delay)
+		meter.addPeriodicCheck(delay)
 		return meter.getReason(time.Now())
 	}
 	for range minLateCount - 1 {
@@ -30,6 +30,7 @@ func TestOnlySeparateAndRecentMissedStopsAreLag(t *testing.T) {
 	addMiss := func(delay time.Duration) string {
 		now = now.Add(delay)
 		meter.addMissedStop(now)
+		meter.addStallCheck(2*minStallDuration, now)
 		return meter.getReason(now)
 	}
 	for range 20 {
@@ -44,24 +45,24 @@ func TestOnlySeparateAndRecentMissedStopsAreLag(t *testing.T) {
 	require.Empty(t, meter.getReason(now.Add(missPenalty)))
 }
 
-func TestOnlyFrequentOutliersAreLagAndTheirPenaltyGrows(t *testing.T) {
-	var meter lagMeter
-	now, stopCount := time.Now(), uint64(0)
-	addOutliers := func(count int, stopInterval uint64, delay time.Duration) string {
-		for range count {
-			now, stopCount = now.Add(delay), stopCount+stopInterval
-			meter.outliers.addOutlier(stopCount, now)
-		}
-		return meter.getReason(now)
+func TestMissedStopsAreLagOnlyTogetherWithStalls(t *testing.T) {
+	var missMeter, stallMeter lagMeter
+	now := time.Now()
+	require.False(t, missMeter.needsStallChecks(now))
+	for range 20 {
+		now = now.Add(time.Second)
+		missMeter.addMissedStop(now)
+		missMeter.addStallCheck(minStallDuration, now)
+		stallMeter.addStallCheck(2*minStallDuration, now)
+		require.Empty(t, missMeter.getReason(now))
+		require.Empty(t, stallMeter.getReason(now))
 	}
-	require.Empty(t, addOutliers(40, 1, time.Millisecond), "one stall")
-	require.Empty(t, addOutliers(100, 10, time.Second), "a tenth of all stops")
-	stopCount += outlierWindow
-	for _, penalty := range []time.Duration{minOutlierPenalty, 2 * minOutlierPenalty, 4 * minOutlierPenalty} {
-		require.Empty(t, addOutliers(minOutlierCount-1, 3, time.Second))
-		require.Equal(t, outlierReason, addOutliers(1, 3, time.Second))
-		require.Equal(t, outlierReason, meter.getReason(now.Add(penalty-1)))
-		now = now.Add(penalty)
-		require.Empty(t, meter.getReason(now))
-	}
+	require.True(t, missMeter.needsStallChecks(now.Add(missWindow)))
+	require.False(t, missMeter.needsStallChecks(now.Add(missWindow+1)))
+}
+
+func TestDelayOfABusyAgentIsNoStall(t *testing.T) {
+	const interval, elapsed = 100 * time.Millisecond, time.Second
+	require.Equal(t, elapsed-interval, computeStall(interval, elapsed, elapsed/10))
+	require.Zero(t, computeStall(interval, elapsed, elapsed/2))
 }

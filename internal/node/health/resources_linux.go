@@ -7,9 +7,17 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+// readProcessCPUTime returns the CPU time of all threads of the agent, without its commands.
+func readProcessCPUTime() time.Duration {
+	var value unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &value) // It fails only for an unknown clock.
+	return time.Duration(value.Nano())
+}
 
 // measureDisk fails if the file system of directory is read-only, as after an I/O error.
 func measureDisk(directory string) (space, inodes resourceLevel, err error) {

@@ -2,6 +2,10 @@
 
 package health
 
+import "time"
+
+func readProcessCPUTime() time.Duration { return 0 }
+
 func measureDisk(string) (space, inodes resourceLevel, err error) { return space, inodes, nil }
 
 func measureMemory() []resourceLevel { return nil }
