@@ -214,9 +214,10 @@ func (n *pathNode) readNames() *directoryNames {
 	return n.readNamesLocked()
 }
 
-// isSibling reports whether fact, which may be nil, is that of a file such as a header.
+// isSibling reports whether fact, which may be nil, is that of a file such as a header. Permissions alone do not identify a program:
+// every file is executable on a file system without them, and in many archives.
 func isSibling(fact *pb.FileFact) bool {
-	return fact.GetKind() == pb.FileKind_FILE_KIND_REGULAR && fact.Size <= maxSiblingSize && fact.Permissions&0o100 == 0
+	return fact.GetKind() == pb.FileKind_FILE_KIND_REGULAR && fact.Size <= maxSiblingSize && (fact.Permissions&0o100 == 0 || path.Ext(fact.Path) != "")
 }
 
 // listSiblings returns the neighbors of node with its extension, node included. They leave out what the build has yet to write.

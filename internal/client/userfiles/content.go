@@ -61,7 +61,7 @@ func (a *answer) addContent(ctx context.Context, node *pathNode, query *pb.FileQ
 	case first == nil:
 		a.addFact(node, fact)
 		return nil
-	case !isGroup && (!query.IsPrivate || fact.Size > maxInlineSize):
+	case !isGroup && fact.Size > maxInlineSize:
 		return a.uploadFile(ctx, first, query.LostArtifact != nil)
 	}
 	members := []*upload{first}

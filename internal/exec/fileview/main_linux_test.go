@@ -47,6 +47,8 @@ type fixture struct {
 	uploads  []*pb.WorkspaceFile
 	// beforeCopy, unless nil, precedes the creation of each file, and can fail it.
 	beforeCopy func(ctx context.Context, content string) error
+	// handleFetch, unless nil, gets the arguments of each call of FetchPinned.
+	handleFetch func(refs []*pb.ArtifactRef)
 }
 
 func newFixture(t testing.TB, config command.Config) *fixture {
@@ -87,7 +89,13 @@ func (f *fixture) ReadArtifact(_ context.Context, _ ids.Build, ref *pb.ArtifactR
 }
 
 func (f *fixture) PrefetchArtifact(context.Context, ids.Build, *pb.ArtifactRef) error { return nil }
-func (f *fixture) CheckPinned(context.Context, ids.Build, ...*pb.ArtifactRef) error   { return nil }
+
+func (f *fixture) FetchPinned(_ context.Context, _ ids.Build, refs ...*pb.ArtifactRef) error {
+	if f.handleFetch != nil {
+		f.handleFetch(refs)
+	}
+	return nil
+}
 
 func (f *fixture) putContent(content string, isExecutable bool) *pb.ArtifactRef {
 	digest := sha256.Sum256([]byte(content))

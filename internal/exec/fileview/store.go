@@ -31,7 +31,7 @@ type Artifacts interface {
 	CopyToFile(ctx context.Context, build ids.Build, ref *pb.ArtifactRef, path string) error
 	ReadArtifact(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) ([]byte, error)
 	PrefetchArtifact(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) error
-	CheckPinned(ctx context.Context, build ids.Build, refs ...*pb.ArtifactRef) error
+	FetchPinned(ctx context.Context, build ids.Build, refs ...*pb.ArtifactRef) error
 }
 
 // Config describes the build of a Store.

@@ -59,13 +59,25 @@ func (u *UserFiles) FetchInputs(ctx context.Context) {
 	inputs := slices.DeleteFunc(slices.Clone(u.Hints.Facts), func(fact *pb.FileFact) bool { return !isRegular(fact) })
 	var refs []*pb.ArtifactRef
 	for _, input := range inputs {
-		if input.Artifact != nil {
+		if input.Artifact != nil && !u.mayHaveLocalCopy(input) {
 			refs = append(refs, input.Artifact)
 		}
 	}
-	// A command that needs a file fetches it again, and gets the error. One check of all pins replaces a check for each file.
-	_ = u.store.artifacts.CheckPinned(ctx, u.store.build, refs...)
+	// A command that needs a file fetches it again, and gets the error. One request to each holder replaces one for each file.
+	_ = u.store.artifacts.FetchPinned(ctx, u.store.build, refs...)
 	_ = fetchFiles(ctx, u, inputs)
+}
+
+// mayHaveLocalCopy reports whether provideFile probably needs no transfer for fact.
+func (u *UserFiles) mayHaveLocalCopy(fact *pb.FileFact) bool {
+	_, isCached := u.store.files.slots.Load(newFileKey(fact))
+	return isCached || matchesSystemFile(fact)
+}
+
+// matchesSystemFile reports whether the node's own file at the path of fact has its size.
+// Only system paths count, because any other path may be on a slow network file system.
+func matchesSystemFile(fact *pb.FileFact) bool {
+	return userfilecache.IsSystemPath(fact.Path) && filestamp.ReadStamp(fact.Path).Size == fact.Size
 }
 
 func (u *UserFiles) findFile(ctx context.Context, e *entry, remainingPath string) (*pb.FileFact, error) {
@@ -98,8 +110,7 @@ func (u *UserFiles) provideFile(ctx context.Context, fact *pb.FileFact, linkPath
 		return err
 	}
 	return u.store.provideFile(ctx, fileRequest{key: newFileKey(fact), matchesContent: matchesContent, linkPath: linkPath, writeContent: func(file *cachedFile) error {
-		// Only system paths are copied from the node, because any other path may be on a slow network file system.
-		if userfilecache.IsSystemPath(fact.Path) && filestamp.ReadStamp(fact.Path).Size == fact.Size {
+		if matchesSystemFile(fact) {
 			if copyFile(fact.Path, file.path) == nil && verifyContent(file) == nil {
 				return nil
 			}
@@ -131,7 +142,7 @@ func (u *UserFiles) downloadFile(ctx context.Context, fact *pb.FileFact, path st
 func (u *UserFiles) writeContent(ctx context.Context, fact *pb.FileFact, path string) (err error) {
 	content, store := fact.Content, u.store
 	if content == nil {
-		if err := store.artifacts.CheckPinned(ctx, store.build, fact.Artifact); err != nil {
+		if err := store.artifacts.FetchPinned(ctx, store.build, fact.Artifact); err != nil {
 			return err
 		}
 		if fact.Artifact.Size == fact.Size {

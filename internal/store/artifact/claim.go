@@ -46,17 +46,18 @@ type claim struct {
 	isAbandoned bool
 }
 
-// CheckPinned returns ErrLost unless build pins each of refs, here or at the node that the reference names. It moves no content.
-func (s *Service) CheckPinned(ctx context.Context, build ids.Build, refs ...*pb.ArtifactRef) error {
-	_, err := s.claimRefs(ctx, build, refs, false)
-	return err
-}
-
-// FetchPinned is CheckPinned, and also gives this node a copy of each of refs. It searches no other nodes for one, since its
-// caller can have it recomputed: the error is ErrLost as soon as the holder is dead or has none.
+// FetchPinned gives this node a copy of each of refs. It returns ErrLost unless build pins each, here or at the node that the reference names.
+// It searches no other nodes for a copy, since its caller can have it recomputed: the error is ErrLost as soon as the holder is dead or has none.
 func (s *Service) FetchPinned(ctx context.Context, build ids.Build, refs ...*pb.ArtifactRef) error {
-	keys, err := s.claimRefs(ctx, build, refs, true)
-	if err != nil {
+	keys := make([]claimKey, len(refs))
+	for index, ref := range refs {
+		id, err := parseRef(ref)
+		if err != nil {
+			return err
+		}
+		keys[index] = claimKey{build, id, getHint(ref), id.size <= rangeSize}
+	}
+	if err := cmp.Or(s.claimArtifacts(ctx, keys)...); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -69,18 +70,6 @@ func (s *Service) FetchPinned(ctx context.Context, build ids.Build, refs ...*pb.
 		}
 	}
 	return group.Wait()
-}
-
-func (s *Service) claimRefs(ctx context.Context, build ids.Build, refs []*pb.ArtifactRef, needsContent bool) ([]claimKey, error) {
-	keys := make([]claimKey, len(refs))
-	for index, ref := range refs {
-		id, err := parseRef(ref)
-		if err != nil {
-			return nil, err
-		}
-		keys[index] = claimKey{build, id, getHint(ref), needsContent && id.size <= rangeSize}
-	}
-	return keys, cmp.Or(s.claimArtifacts(ctx, keys)...)
 }
 
 // claimArtifacts returns the result for each of keys. A success need not leave a copy of a popular artifact, which is read from its tree instead.

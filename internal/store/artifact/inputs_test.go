@@ -98,6 +98,11 @@ func TestOutputOfEarlierBuildIsReusedWhereItIs(t *testing.T) {
 	require.ErrorIs(t, err, os.ErrNotExist)
 }
 
+// claimPin claims ref without its content, as FetchPinned does for a large artifact.
+func (n *testNode) claimPin(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) error {
+	return n.claimArtifacts(ctx, []claimKey{{build: build, id: contentID{digest(ref.Digest), ref.Size}, hint: getHint(ref)}})[0]
+}
+
 func TestForgedHandleGrantsNoAccess(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
@@ -121,7 +126,7 @@ func TestForgedHandleGrantsNoAccess(t *testing.T) {
 			for _, group := range []replicaGroup{groupByDigest, newInputGroup("bob")} {
 				forged := locationHint{holder, group}.newRef(contentID{digest(private.Digest), private.Size})
 				for _, n := range c.nodes {
-					require.ErrorIs(t, n.CheckPinned(c.ctx, 100, forged), ErrLost)
+					require.ErrorIs(t, n.claimPin(c.ctx, 100, forged), ErrLost)
 					require.ErrorIs(t, n.FetchPinned(c.ctx, 100, forged), ErrLost)
 				}
 			}
@@ -136,10 +141,10 @@ func TestCheckMovesNoContentAndIsRemembered(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2)
 	ref := c.nodes[0].putContent([]byte("content"))
-	require.NoError(t, c.nodes[1].CheckPinned(c.ctx, testBuild, ref))
+	require.NoError(t, c.nodes[1].claimPin(c.ctx, testBuild, ref))
 	require.False(t, c.nodes[1].hasIntactFile(ref))
 	c.nodes[0].crashNode()
-	require.NoError(t, c.nodes[1].CheckPinned(c.ctx, testBuild, ref))
+	require.NoError(t, c.nodes[1].claimPin(c.ctx, testBuild, ref))
 	require.ErrorIs(t, c.nodes[1].FetchPinned(c.ctx, testBuild, ref), ErrLost)
 }
 
@@ -239,7 +244,7 @@ func TestLossOfPinnedArtifactDependsOnlyOnItsHolder(t *testing.T) {
 		corrupt, unread := holder.putContent(generateText(1, size)), holder.putContent(generateText(2, size))
 		holder.corruptFile(corrupt)
 		require.ErrorIs(t, reader.FetchPinned(c.ctx, testBuild, corrupt), ErrLost)
-		require.NoError(t, reader.CheckPinned(c.ctx, testBuild, unread))
+		require.NoError(t, reader.claimPin(c.ctx, testBuild, unread))
 		holder.stop()
 		result := requireBlocked(t, initialStallTimeout, func() error { return reader.FetchPinned(c.ctx, testBuild, unread) })
 		holder.declareDead()
