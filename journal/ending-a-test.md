@@ -74,7 +74,7 @@ In the shared group, a core file that the kernel has written counts only if it i
 | Row | End | Test |
 |---|---|---|
 | signals-1 | Fixed | `TestMesonTimeoutOnANodeInstallsOnlyFinishedChanges` |
-| signals-12, signals-13 | Fixed | `TestLocalMesonTestEndsAsUnderMeson`, which compares the files with those under `meson test` |
+| signals-12, signals-13 | Fixed | `TestLocalMesonTestGetsSIGTERMAndEndsAsUnderMeson`, which compares the files with those under `meson test` |
 | signals-4 | Withdrawn: `meson test` leaves that process too | The same |
 | clients-57 | Fixed | `TestInterruptedTestRunsItsCleanup`, `TestConsoleCommandSurvivesTerminationOfTheBuild` |
 | clients-56, for Meson | Fixed | `TestMesonTestOnANodeLeadsASession` |

@@ -31,7 +31,7 @@ A model that had written none of those rules then compared the result with what 
 | recheck-25 | Fixed | `TestFailureOfANetworkTestStandsWhileItsNodeIsImpaired` | [tests-on-nodes](tests-on-nodes.md) |
 | review-1 | Fixed; impossible for masked variables | `TestVariableWhoseNameAProgramDecodesChangesNoOutcome` | [tests-on-nodes](tests-on-nodes.md) |
 | signals-1 | Fixed | `TestMesonTimeoutOnANodeInstallsOnlyFinishedChanges` | [ending-a-test](ending-a-test.md) |
-| signals-12, signals-13 | Fixed | `TestLocalMesonTestEndsAsUnderMeson` | [ending-a-test](ending-a-test.md) |
+| signals-12, signals-13 | Fixed | `TestLocalMesonTestGetsSIGTERMAndEndsAsUnderMeson` | [ending-a-test](ending-a-test.md) |
 | operator-52 | Fixed; impossible for a thread with another tracer | `TestSilentWriteErrorThatLeavesFreeSpaceChangesNoOutput` | [review-of-watched-commands](review-of-watched-commands.md) |
 | storage-7 | Fixed | `TestRetryPrintsALineWhoseTextAnEarlierAttemptHasPrintedElsewhere` | [call-matching](call-matching.md) |
 | threads-33 | Fixed | `TestRetryMayOmitAPollBeforeAnotherInput` | [call-matching](call-matching.md) |

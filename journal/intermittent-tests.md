@@ -19,6 +19,18 @@ Each full run of `.ci/run` on a quiet host of 32 cores failed one or two tests o
 | `TestFullNodeKeepsItsReplicasAndGetsNoOthers` found four holders where it had found three | Its setup. A sync asks for a spare copy after 25 ms, and the slow third copy can end after the test has listed the holders. | The fourth node takes no copy during that sync. With one disk delayed by 150 ms, the test failed 4 of 8 runs before and 0 of 8 after. It keeps its assertions, and has one more. |
 | Silent controllers and nodes, and partial stops, in tests with `StartPool` on a busy host | See the next section | Each package and each such daemon has its own session. |
 
+## SIGTERM to meson test
+
+Three cases of `TestLocalMesonTestGetsSIGTERMAndEndsAsUnderMeson` failed in one run of CI, each after the 180 s of the harness.
+
+| Failure | Cause | Change and evidence |
+|---|---|---|
+| Meson left `survivor`; under Meson, the handler never ran | The script was ready while Meson 1.0.1 was still in `create_subprocess_exec`. When that is cancelled, asyncio sends `SIGKILL` to the first process alone, and waits until the pipe has no writer. Meson then hangs until the harness kills it. | The script first writes 1 MiB, which ends only once Meson waits for the test. At a load average of 130, the old test showed both the hang and the missing handler in its first run. |
+| Under Allstop with a pool, the handler's request never reached the server | Probably `SIGKILL` 0.5 s after `SIGTERM` (inferred: 151 runs at load averages of 130 to 250 all passed). A [stall of the client](bugs/stall-uses-up-grace-period.md) has that effect, and was reproduced with `SIGSTOP`. | Stalls of the client no longer count. |
+
+A handler that gets no CPU for 0.5 s is killed under Meson too. This test and `TestTimedOutMesonTestGetsSIGTERMAndRunsItsCleanup` therefore belong to the second pass, like their siblings, and were renamed for it.
+Wrong guesses: an ignored `SIGTERM` that is inherited, and a server that is not yet in its own group. Bash calls `setpgid` in the parent too.
+
 ## One scheduler group for all packages
 
 Linux divides the CPUs equally among sessions (autogroups). `cluster up` starts a session, but all test processes, their clients, their simulated networks and the daemons of `StartPool` were in that of `go test`.
@@ -81,7 +93,7 @@ A model that had written none of these changes read them.
 |---|---|---|
 | `TestSuspendedClientMakesAStopPartial` no longer forks | As strict: the command still runs while its client is suspended, and no assertion has changed | It and three others now wait until `SIGSTOP` has taken effect. |
 | `TestOneRestartedNodeDoesNotConfirmRestoredControllers` uses `logs` for `wait` | Weaker: nothing checked that `wait` gives no result | `wait` must give the reason, and still be waiting. |
-| `TestLocalMesonTestEndsAsUnderMeson` ignores Meson's exit code | As strict: Allstop must still fail, and leave the same files | |
+| `TestLocalMesonTestGetsSIGTERMAndEndsAsUnderMeson` ignores Meson's exit code | As strict: Allstop must still fail, and leave the same files | |
 | `TestEdgeWaitsWhileNoRegisteredNodeHasItsLabels` reads the reason from `ps` | Weaker: nothing checked that the client says why it waits | It requires both, in any order. |
 | The two tests of a paused agent let a repeated run end | As strict for their subject, an exit that precedes a late timeout. They never tested the stall meter, since their commands end during the pause. | `TestTimeoutLeavesOutAPauseOfTheAgent` failed 2 of 2 runs without the meter. |
 | `TestMovedThreadStopsWithoutShowingEarlierValues` follows 5 threads, not 30 | Strict enough: the binary of 814fc310 fails it in 6 of 6 cases, within 2.3 s | |

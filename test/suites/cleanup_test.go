@@ -55,7 +55,7 @@ func TestInterruptedTestRunsItsCleanup(t *testing.T) {
 	}
 }
 
-func TestTimedOutMesonTestRunsItsCleanup(t *testing.T) {
+func TestTimedOutMesonTestGetsSIGTERMAndRunsItsCleanup(t *testing.T) {
 	harness.SkipWithoutPrograms(t, "meson")
 	runWithAndWithoutPool(t, func(t *testing.T, c *comparison, newCommand func(string) *exec.Cmd) {
 		// A test that names a variable of the user runs on the client.

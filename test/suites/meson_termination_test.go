@@ -3,11 +3,14 @@
 package suites_test
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -44,9 +47,13 @@ set +m; trap "kill $!; exit 1" TERM; wait_for_file started; : >ready; wait_for_f
 set +m; trap '' TERM; (wait_for_file released; : >survivor) & : >ready; wait`,
 }
 
-// endMesonTest runs command until the test times out, or until signal if that is not 0, and returns the files that the test leaves and the result of Wait.
+// awaitRunner writes 1 MiB, which exceeds the pipe and the buffers of asyncio, so it ends only once Meson waits for the test.
+// After an earlier SIGTERM, asyncio sends SIGKILL to the first process alone, and Meson hangs while another has the pipe open.
+const awaitRunner = `printf '%1023s\n' {1..1024}; `
+
+// endMesonTest waits until the test of the started command times out, or sends signal if that is not 0. It returns the files that the test
+// leaves and the result of Wait.
 func endMesonTest(t *testing.T, directory string, command *exec.Cmd, signal syscall.Signal) (files map[string]string, exitErr error) {
-	require.NoError(t, command.Start())
 	if waitForPath(t, directory+"/data/ready"); signal != 0 {
 		require.NoError(t, command.Process.Signal(signal))
 	}
@@ -56,24 +63,47 @@ func endMesonTest(t *testing.T, directory string, command *exec.Cmd, signal sysc
 	return describeTree(t, directory+"/data"), exitErr
 }
 
-func TestLocalMesonTestEndsAsUnderMeson(t *testing.T) {
+func TestLocalMesonTestGetsSIGTERMAndEndsAsUnderMeson(t *testing.T) {
 	t.Parallel()
 	harness.SkipWithoutPrograms(t, "meson")
 	for name, script := range terminationScripts {
 		for signal, timeoutSeconds := range map[syscall.Signal]int{0: 5, syscall.SIGTERM: 600} {
 			t.Run(name+"/"+signal.String(), func(t *testing.T) {
 				runWithAndWithoutPool(t, func(t *testing.T, c *comparison, newCommand func(string) *exec.Cmd) {
-					script := ": $USER_TOKEN; " + script
+					script := ": $USER_TOKEN; " + awaitRunner + script
 					reference, project := c.createMesonScriptProject(script, timeoutSeconds), c.createMesonScriptProject(script, timeoutSeconds)
+					meson, command := c.newCommand(reference, "meson", "test", "-C", "build"), newCommand(project)
+					require.NoError(t, errors.Join(meson.Start(), command.Start()))
 					// After SIGTERM, Meson itself sometimes exits with 0.
-					expected, _ := endMesonTest(t, reference, c.newCommand(reference, "meson", "test", "-C", "build"), signal)
-					actual, err := endMesonTest(t, project, newCommand(project), signal)
+					expected, _ := endMesonTest(t, reference, meson, signal)
+					actual, err := endMesonTest(t, project, command, signal)
 					require.Error(t, err)
 					require.Equal(t, expected, actual)
 				})
 			})
 		}
 	}
+}
+
+func TestMesonTestGetsSIGTERMAndItsGracePeriodAfterAStallOfTheClient(t *testing.T) {
+	harness.SkipWithoutPrograms(t, "meson")
+	c := newComparison(t)
+	// The fork of the first subshell waits for the client, which traces the test. The handler needs 0.1 s more.
+	directory := c.createMesonScriptProject(`: $USER_TOKEN; trap 'kill -STOP $(<client); (:); sleep 0.1; : >cleaned; exit 1' TERM
+: >ready; wait_for_file absent`, 600)
+	command := c.newTestCommand(directory)
+	require.NoError(t, command.Start())
+	clientPID := strconv.Itoa(command.Process.Pid)
+	require.NoError(t, os.WriteFile(directory+"/data/client", []byte(clientPID), 0o644))
+	waitForPath(t, directory+"/data/ready")
+	require.NoError(t, command.Process.Signal(syscall.SIGTERM))
+	harness.WaitUntil(t, "the client has stopped", func() bool {
+		return strings.Contains(harness.ReadFile(t, "/proc/"+clientPID+"/status"), "\nState:\tT")
+	})
+	time.Sleep(time.Second) // The stall lasts twice as long as the grace period.
+	require.NoError(t, command.Process.Signal(syscall.SIGCONT))
+	require.ErrorContains(t, command.Wait(), "exit status 130")
+	require.FileExists(t, directory+"/data/cleaned")
 }
 
 func TestInterruptedMesonTestGetsSIGTERM(t *testing.T) {

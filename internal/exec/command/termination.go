@@ -29,8 +29,8 @@ const (
 	mesonKillTimeout = 2 * time.Second
 	// defaultGracePeriod is how long any other command can keep its output open after a signal.
 	defaultGracePeriod = supervisor.GracePeriod
-	// minGraceWait bounds the rate of wakeups while a command is frozen shortly before the end of its grace period.
-	minGraceWait = 10 * time.Millisecond
+	// graceSampleInterval is the most that one stall of this process takes from a grace period.
+	graceSampleInterval = 20 * time.Millisecond
 )
 
 // TerminatedExitCode is the exit code after SIGTERM.
@@ -149,15 +149,18 @@ func (c *Command) sendSignalRequest(request supervisor.SignalRequest) {
 	}
 }
 
-// waitForEnd reports whether Done closes before the command has been able to run for duration.
+// waitForEnd reports whether Done closes before the command has been able to run for duration. That leaves out
+// the stalls of this process, since a traced command waits for it at each signal and each fork.
 func (c *Command) waitForEnd(duration time.Duration) bool {
-	deadline := time.Now().Add(duration - c.measureBlockedTime())
-	for ; duration > 0; duration = time.Until(deadline) + c.measureBlockedTime() {
+	for sampleTime, blockedTime := time.Now(), c.measureBlockedTime(); duration > 0; {
 		select {
 		case <-c.done:
 			return true
-		case <-time.After(max(duration, minGraceWait)):
+		case <-time.After(graceSampleInterval):
 		}
+		previousSampleTime, previousBlockedTime := sampleTime, blockedTime
+		sampleTime, blockedTime = time.Now(), c.measureBlockedTime()
+		duration -= min(sampleTime.Sub(previousSampleTime)-(blockedTime-previousBlockedTime), graceSampleInterval)
 	}
 	return false
 }
