@@ -53,15 +53,17 @@ func RunCommand(command *exec.Cmd, signals ...os.Signal) error {
 type witness struct{ *exec.Cmd }
 
 // witnessScript takes the number of the signal that it must not ignore.
-const witnessScript = `trap '' HUP INT QUIT USR1 USR2 ALRM TERM; trap - "$1"; echo; exec cat`
+const witnessScript = `trap '' HUP INT QUIT USR1 USR2 ALRM TERM; trap - "$1"; exec cat`
 
-// startWitness returns once the witness of observed ignores the other signals.
+// startWitness returns once cat has echoed a byte. Until its exec, the shell catches SIGINT, so a later SIGKILL could end it first.
 func startWitness(observed os.Signal) witness {
 	w := witness{exec.Command("/bin/sh", "-c", witnessScript, "witness", fmt.Sprintf("%d", observed))} //nolint:noctx // endProcess ends it.
-	_, stdinErr := w.StdinPipe()
+	stdin, stdinErr := w.StdinPipe()
 	// Without a witness, the signal is relayed.
 	if stdout, err := w.StdoutPipe(); stdinErr == nil && err == nil && w.Start() == nil {
-		_, _ = stdout.Read(make([]byte, 1)) // A signal may have terminated it.
+		// A signal may have terminated it.
+		_, _ = stdin.Write([]byte{'\n'})
+		_, _ = stdout.Read(make([]byte, 1))
 	}
 	return w
 }

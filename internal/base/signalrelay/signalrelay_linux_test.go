@@ -66,3 +66,17 @@ func TestOnlySignalsToTheProcessAloneAreRelayed(t *testing.T) {
 	require.NoError(t, relay.Process.Signal(syscall.SIGTERM))
 	requireLine(syscall.SIGTERM.String())
 }
+
+func TestWitnessShowsASignalThatArrivesRightAfterItsStart(t *testing.T) {
+	// The witness would inherit an ignored signal, but not a handler.
+	received := make(chan os.Signal, 1)
+	signal.Notify(received, relayedSignals...)
+	defer signal.Stop(received)
+	for range 20 {
+		for _, sentSignal := range relayedSignals {
+			w := startWitness(sentSignal)
+			require.NoError(t, w.Process.Signal(sentSignal))
+			require.Equal(t, sentSignal, w.endProcess())
+		}
+	}
+}
