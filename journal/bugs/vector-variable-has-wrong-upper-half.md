@@ -9,5 +9,6 @@ Ids: vector-variable-has-wrong-upper-half. Tier 1. Status: fixed
 **Cause.** The core file lacked `NT_X86_XSTATE`, so GDB read on into the next register.
 
 **Fix.** The core file has it. That costs one more `ptrace` call for each thread of a capture.
+On an AMD EPYC with AVX-512 the upper half was then `<unavailable>`: its set has 2,432 bytes, and GDB 13 expects Intel's 2,688. The core file now has Intel's offsets.
 
-**Test.** `TestVectorRegisterHasItsUpperHalf` in test/native.
+**Test.** `TestVectorRegisterHasItsUpperHalf` in test/native, and `TestExtendedRegistersGetTheOffsetsOfIntel`.

@@ -100,7 +100,7 @@ func (i *Image) encodeNotes() []byte {
 			notes = appendNote(notes, elf.NT_FPREGSET, thread.FloatRegisters)
 		}
 		if thread.ExtendedRegisters != nil {
-			notes = appendNote(notes, NoteExtendedRegisters, thread.ExtendedRegisters)
+			notes = appendNote(notes, NoteExtendedRegisters, convertToIntelLayout(thread.ExtendedRegisters))
 		}
 	}
 	return appendNote(appendNote(notes, noteAuxiliaryVector, i.AuxiliaryVector), noteFiles, i.encodeFileNote())
