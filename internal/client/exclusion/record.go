@@ -42,7 +42,7 @@ const (
 	// kindPeriod (start, end) taints each file whose change time it contains.
 	kindPeriod = "period"
 	// kindRunning (start, pid) is durable before a local command starts. Without a kindIdle of the same numbers, it is a period that lasts
-	// until the next invocation, since the commands of a killed client may go on.
+	// until the next invocation, since the commands of a killed client may go on. The path of a kindRunning is the address of a readQueryServer.
 	kindRunning, kindIdle = "running", "idle"
 	// kindUnexposed follows a kindRunning, with its numbers, if no withheld file exists. A kill then gives no period unless one exists later.
 	kindUnexposed = "unexposed"

@@ -74,7 +74,7 @@ func (s *taintSet) openSharedRecord(ruleDirectory string) {
 		}
 	}
 	if s.running.entryNumbers != (numberPair{}) {
-		shared.addEntry(entry{kind: kindRunning, numbers: s.running.entryNumbers})
+		shared.addEntry(s.running.newRunningEntry())
 	}
 	shared.openForAppending()
 }
@@ -87,8 +87,12 @@ func (s *taintSet) applySharedEntries(entries []entry, unfinished map[numberPair
 			if e.numbers != s.running.entryNumbers {
 				unfinished[e.numbers] = e.kind == kindUnexposed
 			}
+			if e.kind == kindRunning {
+				s.foreignAddresses[e.numbers] = e.path
+			}
 		case kindIdle:
 			delete(unfinished, e.numbers)
+			delete(s.foreignAddresses, e.numbers)
 		case kindPeriod:
 			s.addPeriod(e.numbers)
 		case kindTainted:
@@ -103,11 +107,13 @@ func (s *taintSet) applySharedEntries(entries []entry, unfinished map[numberPair
 	}
 }
 
-// getForeignStartNs returns when the running commands of other invocations have started, or the largest time.
+// getForeignStartNs returns when the running commands of other invocations have started, or the largest time. It skips those that have read nothing.
 func (s *taintSet) getForeignStartNs() int64 {
 	startNs := int64(math.MaxInt64)
 	for numbers := range s.foreignCommands {
-		startNs = min(startNs, numbers[0])
+		if !s.noReadAnswers[s.foreignAddresses[numbers]] {
+			startNs = min(startNs, numbers[0])
+		}
 	}
 	return startNs
 }

@@ -3,6 +3,8 @@ package exclusion
 import (
 	"encoding/binary"
 	"errors"
+	"net"
+	"os"
 	"slices"
 	"time"
 
@@ -45,6 +47,15 @@ func isMountPoint(name string) bool {
 	var status unix.Statx_t
 	err := unix.Statx(unix.AT_FDCWD, name, unix.AT_STATX_DONT_SYNC|unix.AT_NO_AUTOMOUNT|unix.AT_SYMLINK_NOFOLLOW, 0, &status)
 	return err == nil && status.Attributes&(unix.STATX_ATTR_MOUNT_ROOT|unix.STATX_ATTR_AUTOMOUNT) != 0
+}
+
+// hasOwnUserID reports whether the peer of connection has the effective uid of this process.
+func hasOwnUserID(connection *net.UnixConn) (isOwn bool) {
+	raw, err := connection.SyscallConn()
+	return err == nil && raw.Control(func(descriptor uintptr) {
+		peer, err := unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED)
+		isOwn = err == nil && int(peer.Uid) == os.Geteuid()
+	}) == nil && isOwn
 }
 
 // readBirthNs returns 0 if the file system does not record when name was created.

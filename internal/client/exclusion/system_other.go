@@ -2,7 +2,10 @@
 
 package exclusion
 
-import "errors"
+import (
+	"errors"
+	"net"
+)
 
 // Only a client on Linux sends files to commands, so these exist only for the client to compile.
 
@@ -13,5 +16,7 @@ func (notifier) Close() error                    { return nil }
 func (notifier) addWatch(string) (int, error)    { return 0, errors.ErrUnsupported }
 func (notifier) readEvents(func(int, bool)) bool { return false }
 func isMountPoint(string) bool                   { return false }
+
+func hasOwnUserID(*net.UnixConn) bool { return false }
 
 func readBirthNs(string) int64 { return 0 }

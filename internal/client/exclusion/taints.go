@@ -36,6 +36,9 @@ type taintSet struct {
 	hasTaintedFile bool
 	// foreignCommands has the numbers of the other invocations' entries of kindRunning that have no kindIdle yet.
 	foreignCommands map[numberPair]bool
+	// foreignAddresses has the paths of those entries, and noReadAnswers the result of queryNoRead for each. A build sends no query.
+	foreignAddresses map[numberPair]string
+	noReadAnswers    map[string]bool
 	// ownLog is nil until Ninja's log has been audited. isAccepted is the set of the entries of kindLogged that this invocation has written.
 	ownLog     *ninjaFiles
 	isAccepted map[entry]bool
@@ -62,6 +65,7 @@ func loadTaintSet(rules *Rules, record *record, running *commandSet, manifest st
 	s := &taintSet{
 		rules: rules, record: record, running: running, files: map[string]entry{}, previousPaths: map[numberPair]string{}, isUnobserved: map[string]bool{},
 		foreignCommands: map[numberPair]bool{}, isAccepted: map[entry]bool{}, excludedFiles: map[string]int64{}, unreadableRecords: map[string]error{},
+		foreignAddresses: map[numberPair]string{}, noReadAnswers: map[string]bool{},
 		startNs: time.Now().Add(-filestamp.FineResolution).UnixNano(),
 		watches: watchSet{notifier: newNotifier(), inodes: map[int]inodeID{}, descriptors: map[inodeID]int{}, listings: map[string]listing{}},
 	}

@@ -54,6 +54,12 @@ type commandSet struct {
 	hasOutsideRead bool
 	// entryNumbers are those of the entry of kindRunning that covers all the commands, or zero.
 	entryNumbers numberPair
+	// queryServer is nil before the first such entry.
+	queryServer *readQueryServer
+}
+
+func (s *commandSet) newRunningEntry() entry {
+	return entry{kindRunning, s.entryNumbers, s.queryServer.address}
 }
 
 func (s *commandSet) markRead() {
@@ -92,6 +98,7 @@ func (t *Tracker) Close() {
 			endNs = t.taints.startNs
 		}
 		_ = t.taints.watches.notifier.Close()
+		t.running.queryServer.close()
 		t.record.addEntry(entry{kind: kindInvocation, numbers: numberPair{t.taints.startNs, endNs}})
 		t.record.flushEntries(false)
 		t.record.closeFiles()
@@ -176,7 +183,10 @@ func (t *Tracker) BeginCommand(command Command) (observer intercept.Handler, end
 		t.watchExcludedFiles()
 		if registerCommand(); t.running.entryNumbers == (numberPair{}) {
 			t.running.entryNumbers = numberPair{t.running.startTimes[&command], int64(os.Getpid())}
-			t.record.addEntry(entry{kind: kindRunning, numbers: t.running.entryNumbers})
+			if t.running.queryServer == nil {
+				t.running.queryServer = startReadQueryServer(t.hasNoRead)
+			}
+			t.record.addEntry(t.running.newRunningEntry())
 			if !t.taints.hasWithheldFiles() {
 				t.record.addEntry(entry{kind: kindUnexposed, numbers: t.running.entryNumbers})
 			}

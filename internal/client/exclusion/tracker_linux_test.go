@@ -12,7 +12,6 @@ import (
 
 	"allstop/internal/base/filestamp"
 	"allstop/internal/client/exclusion/statetest"
-	"allstop/test/harness/knownbug"
 )
 
 // project has the build directory "out", in which scripts run.
@@ -379,10 +378,21 @@ func TestNewRuleWithholdsOutputsDespiteAChmodOfItsFile(t *testing.T) {
 	p.requireFiles("program", "")
 }
 
-// listWithheldEdit edits the source public, and returns it if the scan of a workspace leaves it out.
-func (p *project) listWithheldEdit() []string {
-	p.runScript("echo edit >>../public")
-	return ListWithheldFiles(p.root, []string{p.root + "/public"}, nil)
+func (p *project) scanFile(name string) (withheld []string, err error) {
+	return ListWithheldFiles(p.root, []string{p.root + "/" + name}, nil)
+}
+
+func (p *project) requireUploadedFile(name string) {
+	p.Helper()
+	withheld, err := p.scanFile(name)
+	require.NoError(p, err)
+	require.Empty(p, withheld)
+}
+
+func (p *project) requireScanError(name string) {
+	p.Helper()
+	_, err := p.scanFile(name)
+	require.ErrorContains(p, err, p.root+"/"+name)
 }
 
 func TestScanOfAWorkspaceEndsThePeriodOfAKilledClient(t *testing.T) {
@@ -390,13 +400,43 @@ func TestScanOfAWorkspaceEndsThePeriodOfAKilledClient(t *testing.T) {
 	p := newProject(t, "")
 	p.beginCommand()
 	p.tracker.Close()
-	require.Empty(t, ListWithheldFiles(p.root, []string{p.root + "/public"}, nil))
-	require.Empty(t, p.listWithheldEdit())
+	p.requireUploadedFile("public")
+	p.runScript("echo edit >>../public")
+	p.requireUploadedFile("public")
 }
 
 func TestWorkspaceHasASourceThatIsEditedDuringALocalCommand(t *testing.T) {
 	t.Parallel()
 	p := newProject(t, "")
-	defer p.beginCommand()()
-	knownbug.ExpectFailure(t, "workspace-omits-edited-sources", 0, len(p.listWithheldEdit()))
+	for range 2 {
+		endCommand := p.beginCommand()
+		p.runScript("echo edit >>../public")
+		p.requireUploadedFile("public")
+		endCommand()
+	}
+}
+
+func TestScanFailsForAFileThatARunningReaderMayHaveWritten(t *testing.T) {
+	t.Parallel()
+	for _, script := range []string{"cp ../key ../copy", "ln ../key a; cp a ../copy", "echo secret >new.key; cp new.key ../copy"} {
+		p := newProject(t, "")
+		p.beginCommand()
+		p.runScript(script)
+		p.requireUploadedFile("public")
+		p.requireScanError("copy")
+	}
+}
+
+func TestScanFailsForAnEditDuringACommandOfAClientThatDoesNotAnswer(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, "mkdir ../other")
+	// The answer of this build must not clear the command of the killed one.
+	_, _, err := p.newTracker("other").BeginCommand(Command{})
+	require.NoError(t, err)
+	p.beginCommand()
+	p.tracker.Close()
+	p.runScript("echo edit >>../public")
+	p.requireScanError("public")
+	p.runScript("echo '!/public' >>../.allstopignore")
+	p.requireUploadedFile("public")
 }

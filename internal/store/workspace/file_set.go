@@ -35,7 +35,7 @@ type FileSet struct {
 }
 
 // Filter returns those of the absolute paths of files that must be left out. omittedDirectories are those that the scan of root has not entered.
-type Filter func(root string, files, omittedDirectories []string) (withheld []string)
+type Filter func(root string, files, omittedDirectories []string) (withheld []string, err error)
 
 // ScanDirectory lists and hashes the files below directory. It checks the limits before it hashes.
 func ScanDirectory(directory string, filters ...Filter) (*FileSet, error) {

@@ -69,7 +69,9 @@ func scanDirectory(directory string, bounds scanLimits, filters ...Filter) (*Fil
 		return nil, err
 	}
 	for _, filter := range filters {
-		fileSet.regularFiles = s.applyFilter(filter, fileSet.regularFiles)
+		if fileSet.regularFiles, err = s.applyFilter(filter, fileSet.regularFiles); err != nil {
+			return nil, err
+		}
 	}
 	if fileSet.files, err = s.addLinks(fileSet.regularFiles); err != nil {
 		return nil, err
@@ -81,7 +83,7 @@ func scanDirectory(directory string, bounds scanLimits, filters ...Filter) (*Fil
 }
 
 // applyFilter follows the hashing, so its verdict is never older than the content that can be uploaded.
-func (s *scanner) applyFilter(filter Filter, files []*pb.WorkspaceFile) []*pb.WorkspaceFile {
+func (s *scanner) applyFilter(filter Filter, files []*pb.WorkspaceFile) ([]*pb.WorkspaceFile, error) {
 	var names, omittedDirectories []string
 	for _, file := range files {
 		names = append(names, s.getAbsolutePath(file.Path))
@@ -91,8 +93,12 @@ func (s *scanner) applyFilter(filter Filter, files []*pb.WorkspaceFile) []*pb.Wo
 			omittedDirectories = append(omittedDirectories, s.getAbsolutePath(omission.Path))
 		}
 	}
+	withheld, err := filter(s.root.Name(), names, omittedDirectories)
+	if err != nil {
+		return nil, err
+	}
 	isWithheld := map[string]bool{}
-	for _, name := range filter(s.root.Name(), names, omittedDirectories) {
+	for _, name := range withheld {
 		isWithheld[name] = true
 	}
 	return slices.DeleteFunc(files, func(file *pb.WorkspaceFile) bool {
@@ -101,7 +107,7 @@ func (s *scanner) applyFilter(filter Filter, files []*pb.WorkspaceFile) []*pb.Wo
 			s.omitPath(file.Path, false, ReasonDerived)
 		}
 		return isOmitted
-	})
+	}), nil
 }
 
 // ignoreDeletion accepts that a file which was listed is gone, as editors' temporary files often are.
