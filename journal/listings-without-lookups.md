@@ -28,7 +28,25 @@ Directories, files of the lower layer and files of the upper layer have three de
 
 A test sees its client's values, but the translation was keyed by the inode number alone. It is now keyed by device, number and type. A new directory is also known by its inode in the upper layer.
 
-Any other command sees the three devices, as in a container on an overlay of two file systems. A pair of device and inode still identifies a file. `du -x` would leave out files.
+With three devices, `du -x` [left out files](bugs/remote-edge-omits-files-of-one-file-system.md). The agent therefore also answers the `stat` family of `--remote` programs and actions, with the device of the root.
+Known compilers, linkers and archivers keep the kernel's values, since a pair of device and inode still identifies a file. Only the chosen option was built.
+
+| Option | Verdict |
+|---|---|
+| Both layers on the disk | Two ptrace stops for every system call. |
+| Both layers in the command's tmpfs | The lower layer would be rebuilt for each command, without hard links into the cache. |
+| The layer in the high bits of the inode number | It needs no state, but `st_ino` would differ from `d_ino`, which `find` can use in its place, and overflow in 32-bit programs. |
+| **A file keeps its number unless another device has shown it** | Chosen. Directories get an offset, since they and the files of a tmpfs both count from 1. A bitmap bounds the memory. |
+| No memo at all, as for tests | Only the memo of `stat` is dropped. Those of `open` and `readlink` cover most of GCC's calls. |
+
+Medians in ms from the request to the verified result, on three local nodes and two cores of a shared host with a load of about 100. The versions alternated.
+
+| Command | Before | After |
+|---|---|---|
+| `/bin/true`, 100 times | 14.6, 14.4, 11.4 | 13.0, 12.6, 12.3 |
+| `cc` of five headers as a known compiler, whose path is unchanged, 25 times | 68.7, 74.1, 56.4 | 74.0, 68.0, 63.1 |
+| The same as an arbitrary program | 66.4, 72.7, 57.9 | 77.5, 71.0, 68.1 |
+| 5,000 calls of `stat` in Perl, 7 times | 97, 101, 91 | 328, 277, 271 |
 
 ## The tests
 

@@ -13,15 +13,6 @@ import (
 	"allstop/test/harness/knownbug"
 )
 
-// A node that runs its commands on the disk shows one device.
-func TestFilesHaveTheDeviceOfTheirDirectory(t *testing.T) {
-	t.Parallel()
-	p := newProject(t, startCluster(t), "alice", files{"src/input": "text"})
-	o := p.runScript("stat --format=%d SRC SRC/input | uniq | wc -l")
-	require.Empty(t, o.FallbackReason)
-	knownbug.AllowFailure(t, "remote-edge-omits-files-of-one-file-system", "1\n", o.output)
-}
-
 func TestLockOfTheClientIsVisibleToAnEdge(t *testing.T) {
 	t.Parallel()
 	harness.SkipWithoutPrograms(t, "flock")

@@ -25,7 +25,8 @@ type watcher struct {
 	// isObserved is set if the command has an Observer. Without hasListener, the command's
 	// system calls arrive as ptrace stops, so no thread may be detached.
 	isObserved, hasListener bool
-	isTest                  bool
+	// answersCalls is set if server performs some calls instead of the kernel.
+	answersCalls bool
 	// crashes is nil for a session, and for an in-place command without Process.RecordsCrashes.
 	crashes      *inspector.CrashRecorder
 	checkReports func(tid int) func()
@@ -42,7 +43,8 @@ func (t *supervisedTree) startWatcher(reply supervisor.Reply, workPath string, o
 	w := &watcher{tracer: t.tracer, launcherTID: t.supervisor.findThread(reply.LauncherTID), isObserved: observer != nil, hasListener: reply.HasListener}
 	w.checkReports = t.newReportCheck()
 	config := intercept.Config{WorkingDirectory: workPath, Handler: observer, ReleaseThread: w.releaseThread, Test: t.test, Identity: t.identity, LauncherTID: w.launcherTID}
-	if w.isTest = t.test != nil; w.isTest {
+	config.UnifiesDevices = t.overlay != nil && t.overlay.UnifiesDevices
+	if w.answersCalls = t.test != nil || config.UnifiesDevices; t.test != nil {
 		config.Statuses, _ = observer.(intercept.StatusTranslator)
 		config.InterruptThread = w.interruptThread
 	}
@@ -121,7 +123,7 @@ func (w *watcher) handleStop(stop tracing.Stop) (isHeld bool) {
 			defer w.tracer.ReleaseStops()
 			if report() != nil && stop.TID != w.launcherTID {
 				_ = unix.Kill(stop.TID, unix.SIGKILL) // It may have been killed already.
-			} else if w.isTest {
+			} else if w.answersCalls {
 				<-w.tracer.SubmitOperation(func() { w.server.CompleteStoppedCall(stop.TID) })
 			}
 		}()

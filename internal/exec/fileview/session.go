@@ -157,7 +157,12 @@ func (u *UserFiles) StartSession(ctx context.Context, process *command.Process, 
 		// In this view, /tmp is the directory of the user's machine.
 		process.Env = append(process.Env, "TMPDIR="+command.SandboxPath+"/tmp")
 	}
-	return session, session.attachProcess(process, killProcesses)
+	if err := session.attachProcess(process, killProcesses); err != nil {
+		return session, err
+	}
+	// With a volume, the layers are on two file systems. Known compilers, linkers and archivers compare devices only to identify a file.
+	process.Overlay.UnifiesDevices = process.LayerDirectory != "" && !u.Hints.IsTest && !u.Hints.IsRelocatable
+	return session, nil
 }
 
 // fetchFiles adds files to the file cache concurrently, without marking them as used.

@@ -79,10 +79,11 @@ type filterScope int
 
 const (
 	// scopeTrace has only ptrace, scopeWrites also the calls that may need space on a file system,
-	// scopePaths all of callTable, and scopeTest also testChecks and all unknown calls.
+	// scopePaths all of callTable, scopeStatuses also the native fstat, and scopeTest also testChecks and all unknown calls.
 	scopeTrace filterScope = iota
 	scopeWrites
 	scopePaths
+	scopeStatuses
 	scopeTest
 )
 
@@ -90,7 +91,7 @@ const (
 func buildFilter(action uint32, scope filterScope) []unix.SockFilter {
 	report := returnAction(action)
 	filterArchitecture := func(architecture uint32) []unix.SockFilter {
-		unknownResult := [...]unix.SockFilter{scopeTrace: allowCall, scopeWrites: allowCall, scopePaths: refuseCall, scopeTest: report}[scope]
+		unknownResult := [...]unix.SockFilter{scopeTrace: allowCall, scopeWrites: allowCall, scopePaths: refuseCall, scopeStatuses: refuseCall, scopeTest: report}[scope]
 		block := append([]unix.SockFilter{loadWord(numberOffset)}, guardBlock(unix.BPF_JGT, lastKnownCall, unknownResult)...)
 		var cases []filterCase
 		for number := range uint32(lastKnownCall + 1) {
@@ -99,6 +100,8 @@ func buildFilter(action uint32, scope filterScope) []unix.SockFilter {
 			case !isKnown:
 			case scope == scopeTest && testChecks[native] != nil:
 				cases = append(cases, filterCase{number, filterTestCall(native, report)})
+			case scope == scopeStatuses && native == unix.SYS_FSTAT && architecture == nativeArchitecture:
+				cases = append(cases, filterCase{number, []unix.SockFilter{report}})
 			case scope == scopeWrites && isInTable && native != unix.SYS_PTRACE:
 				if instructions := filterWrite(native, report); instructions != nil {
 					cases = append(cases, filterCase{number, instructions})
@@ -129,8 +132,9 @@ func translateCall(architecture, number uint32) (native uint32, isKnown bool) {
 }
 
 var (
-	getListenerFilter     = sync.OnceValue(func() []unix.SockFilter { return buildFilter(unix.SECCOMP_RET_USER_NOTIF, scopePaths) })
-	getTestListenerFilter = sync.OnceValue(func() []unix.SockFilter { return buildFilter(unix.SECCOMP_RET_USER_NOTIF, scopeTest) })
+	getListenerFilter       = sync.OnceValue(func() []unix.SockFilter { return buildFilter(unix.SECCOMP_RET_USER_NOTIF, scopePaths) })
+	getStatusListenerFilter = sync.OnceValue(func() []unix.SockFilter { return buildFilter(unix.SECCOMP_RET_USER_NOTIF, scopeStatuses) })
+	getTestListenerFilter   = sync.OnceValue(func() []unix.SockFilter { return buildFilter(unix.SECCOMP_RET_USER_NOTIF, scopeTest) })
 )
 
 // InstallFilter intercepts the system calls of the calling thread, which must have no_new_privs set, and of its
@@ -139,6 +143,11 @@ var (
 // PTRACE_O_TRACESECCOMP must handle the calls with Server.PrepareStoppedCall.
 func InstallFilter() (listener *os.File, err error) {
 	return installFilterOfScope(getListenerFilter(), scopePaths)
+}
+
+// InstallStatusFilter is InstallFilter for a Server with Config.UnifiesDevices.
+func InstallStatusFilter() (listener *os.File, err error) {
+	return installFilterOfScope(getStatusListenerFilter(), scopeStatuses)
 }
 
 // InstallTestFilter is InstallFilter for a Server with Config.Test.

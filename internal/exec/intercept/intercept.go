@@ -34,9 +34,12 @@ type Config struct {
 	Identity *Identity
 	// Statuses, unless nil, needs Test and InterruptThread.
 	Statuses StatusTranslator
+	// UnifiesDevices must be set if the filter is that of InstallStatusFilter. The stat family then shows one device number for all
+	// files of the mount at the command's root.
+	UnifiesDevices bool
 	// InterruptThread must request a ptrace stop of thread tid, at which the tracer calls UndoInterruption. It returns false if the agent does not trace tid.
 	InterruptThread func(tid int) bool
-	// LauncherTID is the thread that has installed that filter. Its calls are not those of the test.
+	// LauncherTID is the thread that has installed the filter. Its calls are not those of the command.
 	LauncherTID int
 }
 

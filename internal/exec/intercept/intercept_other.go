@@ -13,6 +13,9 @@ var errUnsupported = fmt.Errorf("%w: system calls cannot be intercepted on %s/%s
 // InstallFilter fails on this system.
 func InstallFilter() (*os.File, error) { return nil, errUnsupported }
 
+// InstallStatusFilter fails on this system.
+func InstallStatusFilter() (*os.File, error) { return nil, errUnsupported }
+
 // InstallTestFilter fails on this system.
 func InstallTestFilter() (*os.File, error) { return nil, errUnsupported }
 

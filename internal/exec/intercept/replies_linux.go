@@ -72,11 +72,13 @@ func (p *pendingReplies) takeReply(c *call) *reply {
 func (s *Server) handleCall(c call) (*reply, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := s.reportCall(c); err != nil || s.config.Statuses == nil || !c.isKnown || !s.isTestCall(&c) {
+	if err := s.reportCall(c); err != nil || !c.isKnown || !s.isCommandCall(&c) {
 		return nil, err
 	}
-	if description, isStatusCall := statusCalls[c.number]; isStatusCall {
-		return s.answerStatusCall(&c, description)
+	if s.answersStatusCall(&c) {
+		return s.answerStatusCall(&c, statusCalls[c.number])
+	} else if s.config.Statuses == nil {
+		return nil, nil
 	} else if c.number == unix.SYS_GETPPID {
 		return s.answerParentCall(&c)
 	} else if paths := callTable[c.number].paths; len(paths) == 0 || paths[0].effect != Lists {

@@ -53,11 +53,13 @@ type Server struct {
 	firstProcess firstProcess
 	// ownPorts caches isOwnPort.
 	ownPorts map[uint16]bool
+	// inodes is used only with Config.UnifiesDevices.
+	inodes *inodeMap
 }
 
 // NewServer returns a Server that holds no resource before it is used.
 func NewServer(config Config) *Server {
-	return &Server{config: config, commonWorkingDirectory: config.WorkingDirectory, ownPorts: map[uint16]bool{}}
+	return &Server{config: config, commonWorkingDirectory: config.WorkingDirectory, ownPorts: map[uint16]bool{}, inodes: newInodeMap()}
 }
 
 // Close must follow the end of the process tree. It does not wait for a report in progress.
@@ -72,10 +74,12 @@ func (s *Server) Close() {
 // StopPatching keeps the Server from changing the code of compilers any further, since breakpoints change it too.
 func (s *Server) StopPatching() { s.hasStoppedPatching.Store(true) }
 
-// isTestCall is false for the calls that complete the sandbox of a test.
-func (s *Server) isTestCall(c *call) bool {
-	return s.config.Test != nil && s.firstProcess.pid != 0 && c.tid != s.config.LauncherTID
+// isCommandCall is false for the calls that complete the sandbox.
+func (s *Server) isCommandCall(c *call) bool {
+	return s.firstProcess.pid != 0 && c.tid != s.config.LauncherTID
 }
+
+func (s *Server) isTestCall(c *call) bool { return s.config.Test != nil && s.isCommandCall(c) }
 
 // reportCall needs s.mutex.
 func (s *Server) reportCall(c call) error {
@@ -182,7 +186,7 @@ func (s *Server) reportPaths(c *call, description callDescription) error {
 		// A memo would let the kernel answer a repeated stat.
 		if s.hasStoppedPatching.Load() || s.config.ReportsOnlyWrites || s.config.Statuses != nil {
 			s.memos.close()
-		} else if err == nil {
+		} else if err == nil && !s.answersStatusCall(c) {
 			s.memos.recordCall(c, effect, name, path)
 		}
 		if description.kind == kindOpen {

@@ -13,7 +13,7 @@ import (
 // This file serves the tracer of a command. Its exported methods must be called on the tracer's thread, while tid is stopped.
 
 // PrepareStoppedCall reads the call at which tid has a PTRACE_EVENT_SECCOMP stop. Any goroutine may then call report,
-// and the thread must stay stopped until that returns. For a test, CompleteStoppedCall must follow.
+// and the thread must stay stopped until that returns. With Config.Statuses or Config.UnifiesDevices, CompleteStoppedCall must follow.
 func (s *Server) PrepareStoppedCall(tid int) (report func() error) {
 	c, err := readStoppedCall(tid)
 	return func() error {
@@ -59,7 +59,7 @@ func (s *Server) isInterruptible(c call) bool {
 		c = memory.unpackSocketCall(c)
 	}
 	// The filter has not reported these calls.
-	if _, isInTable := callTable[c.number]; !c.isKnown || !isInTable && s.config.Test == nil || c.number == unix.SYS_IOCTL || c.number == unix.SYS_SENDTO && c.arguments[4] == 0 {
+	if _, isInTable := callTable[c.number]; !c.isKnown || !isInTable && s.config.Test == nil && !s.answersStatusCall(&c) || c.number == unix.SYS_IOCTL || c.number == unix.SYS_SENDTO && c.arguments[4] == 0 {
 		return true
 	}
 	if s.config.ReportsOnlyWrites && !c.mayAllocate() || c.mayWaitForLock() {

@@ -14,10 +14,20 @@ import (
 )
 
 // The agent performs a test's calls of the stat family and of getdents itself, so that their results have the values of the
-// test's client. journal/values-of-the-client.md has the reasons.
+// test's client. journal/values-of-the-client.md has the reasons. With Config.UnifiesDevices, it performs the stat family of other commands too.
 
 // statusCall locates the arguments of a call of the stat family. Its path is as in callTable, and fstat has none.
 type statusCall struct{ bufferIndex, flagsIndex int }
+
+// answersStatusCall reports whether c is for answerStatusCall. The agent lacks the layouts of the 32-bit calls other than statx. They move
+// a test to its client, and show any other command the kernel's values.
+func (s *Server) answersStatusCall(c *call) bool {
+	if s.config.Statuses == nil && (!s.config.UnifiesDevices || c.isCompat && c.number != unix.SYS_STATX) {
+		return false
+	}
+	_, isStatusCall := statusCalls[c.number]
+	return isStatusCall
+}
 
 // answerStatusCall returns nil if the kernel must perform c.
 func (s *Server) answerStatusCall(c *call, description statusCall) (*reply, error) {
@@ -38,7 +48,7 @@ func (s *Server) answerStatusCall(c *call, description statusCall) (*reply, erro
 	if err != nil || name == "" && flags&unix.AT_EMPTY_PATH == 0 || flags&^knownFlags != 0 || c.number == unix.SYS_FSTAT && c.getDirectory(argument) < 0 {
 		return nil, nil //nolint:nilerr // The kernel refuses these arguments.
 	}
-	lookup := pathLookup{tid: c.tid, descriptor: -1, overridesModes: s.config.Test.UserID == 0}
+	lookup := pathLookup{tid: c.tid, descriptor: -1, overridesModes: s.config.Identity != nil && s.config.Identity.UserID == 0}
 	defer lookup.close()
 	switch err := lookup.resolveName(c.getDirectory(argument), name, followsLink); {
 	case err == nil:
@@ -50,24 +60,50 @@ func (s *Server) answerStatusCall(c *call, description statusCall) (*reply, erro
 	default:
 		return nil, s.reportNeed("it examines %q: %w", name, err)
 	}
+	translate := s.translateTestStatus
+	if s.config.Statuses == nil {
+		translate = s.unifyDevice
+	}
+	if isTranslated, err := translate(&lookup); !isTranslated || err != nil {
+		return nil, err
+	}
+	answer := &reply{address: c.arguments[description.bufferIndex], content: getBytes(&lookup.status)}
+	if c.number != unix.SYS_STATX {
+		answer.content = getBytes(convertStatus(&lookup.status))
+	}
+	return answer, nil
+}
+
+// unifyDevice gives lookup.status the device of the command's root. It returns false if the kernel's own result is right.
+func (s *Server) unifyDevice(lookup *pathLookup) (isTranslated bool, err error) {
+	if !lookup.isInOverlay() {
+		return false, nil
+	}
+	x := &lookup.status
+	x.Ino = s.inodes.mapInode(unix.Mkdev(x.Dev_major, x.Dev_minor), x.Ino, lookup.isDirectory())
+	x.Dev_major, x.Dev_minor = lookup.root.Dev_major, lookup.root.Dev_minor
+	if identity := s.config.Identity; identity != nil {
+		x.Uid, x.Gid = identity.UserID, identity.GroupID
+	}
+	return true, nil
+}
+
+// translateTestStatus gives lookup.status the values of the test's client. It returns false if the kernel's own result is right.
+func (s *Server) translateTestStatus(lookup *pathLookup) (isTranslated bool, err error) {
 	path, err := s.readAgentPath(lookup.descriptor)
 	if err != nil {
-		return nil, s.reportNeed("it examines a file whose path is unreadable: %w", err)
+		return false, s.reportNeed("it examines a file whose path is unreadable: %w", err)
 	}
 	x := &lookup.status
 	status := FileStatus{
 		Device: unix.Mkdev(x.Dev_major, x.Dev_minor), Inode: x.Ino, LinkCount: x.Nlink, UserID: s.config.Test.UserID, GroupID: s.config.Test.GroupID, Mode: uint32(x.Mode),
 	}
-	if isTranslated, err := s.config.Statuses.TranslateStatus(c.tid, path, lookup.isInOverlay(), &status); !isTranslated || err != nil {
-		return nil, err
+	if isTranslated, err := s.config.Statuses.TranslateStatus(lookup.tid, path, lookup.isInOverlay(), &status); !isTranslated || err != nil {
+		return false, err
 	}
 	x.Dev_major, x.Dev_minor, x.Ino, x.Nlink = unix.Major(status.Device), unix.Minor(status.Device), status.Inode, status.LinkCount
 	x.Uid, x.Gid, x.Mode = status.UserID, status.GroupID, uint16(status.Mode)
-	answer := &reply{address: c.arguments[description.bufferIndex], content: getBytes(x)}
-	if c.number != unix.SYS_STATX {
-		answer.content = getBytes(convertStatus(x))
-	}
-	return answer, nil
+	return true, nil
 }
 
 func getBytes[T any](value *T) []byte {

@@ -223,15 +223,18 @@ func (j *job) limitOpenFiles() error {
 // installFilter runs on the launcher thread, and must be its last step before the start.
 func (j *job) installFilter() error {
 	install := intercept.InstallTraceFilter
-	if test := j.request.Test; test != nil {
+	switch test := j.request.Test; {
+	case test != nil:
 		if install = intercept.InstallTestFilter; test.HasPrivateNetwork {
 			if err := enterPrivateNetwork(); err != nil {
 				return err
 			}
 		}
-	} else if j.request.IsObserved {
+	case j.request.Overlay != nil && j.request.Overlay.UnifiesDevices:
+		install = intercept.InstallStatusFilter
+	case j.request.IsObserved:
 		install = intercept.InstallFilter
-	} else if j.request.IsWatched {
+	case j.request.IsWatched:
 		install = intercept.InstallWriteFilter
 	}
 	listener, err := install()

@@ -86,6 +86,8 @@ type Overlay struct {
 	IsRoot bool
 	// Umask is that of the command, if IsRoot is set.
 	Umask int
+	// UnifiesDevices is as in intercept.Config. It needs IsRoot and an observed command that is not a test.
+	UnifiesDevices bool
 	// LowerDirectories has the uppermost one first.
 	LowerDirectories              []string
 	UpperDirectory, WorkDirectory string
