@@ -25,7 +25,7 @@ func (l recordingLink) SendMessage(frame transport.Message) {
 func recordBroadcasts(t *testing.T, broadcasts ...[2]string) (order string) {
 	synctest.Test(t, func(*testing.T) {
 		var record []string
-		q := newDirectiveQueue(2)
+		q := newDirectiveQueue(2, 2)
 		q.setRate(100)
 		for _, fields := range broadcasts {
 			var links []messageSender

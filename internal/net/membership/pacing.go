@@ -12,12 +12,15 @@ import (
 )
 
 const (
-	// The packets a second that a controller writes for directives, and on all bulk links.
+	// The packets a second that a controller writes for directives that get no answer, and on all bulk links.
 	controlPacketRate = 6500
 	bulkPacketRate    = 2000
-	// Neither one broadcast to a build of the default size nor its start waits.
-	controlBurstSize = limits.DefaultNodeCount
+	// Neither two stops of builds of the default size wait, nor the start of one.
+	urgentWindowSize = 2 * limits.DefaultNodeCount
 	bulkBurstSize    = 3 * limits.DefaultNodeCount
+	// deferrableWindowSize covers a round trip within a pool. The rest of a resume stays in the directive queue,
+	// where a stop overtakes it or shares its packets, instead of filling the interface's queue ahead of that stop.
+	deferrableWindowSize = 96
 	// contentionTimeout is how long the rates apply after frames of two different builds.
 	contentionTimeout = time.Second
 )
@@ -36,7 +39,7 @@ type pacer struct {
 }
 
 func newPacer() *pacer {
-	return &pacer{directives: newDirectiveQueue(controlBurstSize), bulkBudget: rate.NewLimiter(rate.Inf, bulkBurstSize)}
+	return &pacer{directives: newDirectiveQueue(urgentWindowSize, deferrableWindowSize), bulkBudget: rate.NewLimiter(rate.Inf, bulkBurstSize)}
 }
 
 // recordFrame precedes the sending of a frame of build.
@@ -54,6 +57,12 @@ func (p *pacer) recordFrame(build ids.Build, now time.Time) {
 		p.directives.setRate(controlRate)
 		p.bulkBudget.SetLimit(bulkRate)
 	}
+}
+
+// getAnsweredDirective returns the last directive that the sender of frame had applied. Its sequence is 0 if frame does not say.
+func getAnsweredDirective(frame *pb.NodeFrame) directiveID {
+	sequence := max(frame.GetReport().GetSequence(), frame.GetGateStatus().GetSequence(), frame.GetStopRequest().GetSequence())
+	return directiveID{frame.GetBuild(), frame.GetTerm(), sequence}
 }
 
 // isInteractive reports whether frame goes to one node, and a debugger or a thread waits for it. Such frames

@@ -280,7 +280,8 @@ func (r *Registry) SendControlFrame(frame *pb.ControllerFrame, nodes []ids.Node,
 		}
 	}
 	isUrgent := frame.GetDirective().GetMode() != pb.Mode_MODE_RUN
-	r.pacer.directives.sendBroadcast(&broadcast{frame: encodeBuildFrame(frame), isUrgent: isUrgent, recordSend: recordSend}, links)
+	id := directiveID{frame.Build, frame.Term, frame.GetDirective().GetSequence()}
+	r.pacer.directives.sendBroadcast(&broadcast{frame: encodeBuildFrame(frame), id: id, isUrgent: isUrgent, recordSend: recordSend}, links)
 }
 
 func encodeBuildFrame(frame *pb.ControllerFrame) transport.RawMessage {

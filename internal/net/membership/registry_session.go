@@ -205,6 +205,9 @@ func (r *Registry) attachBulkLink(name ids.Node, id uint64, link *transport.Link
 func (r *Registry) handleSessionFrame(name ids.Node, session *nodeSession, frame *pb.NodeSessionFrame) {
 	switch kind := frame.Kind.(type) {
 	case *pb.NodeSessionFrame_Build:
+		if id := getAnsweredDirective(kind.Build); id.sequence != 0 {
+			r.pacer.directives.handleAnswer(session.control, id)
+		}
 		if session.waitUntilStarted() {
 			r.config.HandleFrame(name, kind.Build)
 		}
