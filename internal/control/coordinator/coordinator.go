@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"allstop/internal/base/ids"
@@ -96,6 +97,9 @@ type Coordinator struct {
 	// running ends when pendingEnd is set, or with done.
 	running     context.Context
 	stopRunning context.CancelFunc
+
+	// isCollectingReports is set while an epoch is open and unpublished.
+	isCollectingReports atomic.Bool
 
 	// The event loop owns the following fields.
 	debug *debugserver.Server

@@ -26,18 +26,32 @@ func (c *Coordinator) HandleFrame(node ids.Node, frame *pb.NodeFrame) {
 	case *pb.NodeFrame_Report:
 		// The work that is linear in a report's threads runs in parallel, outside the loop.
 		report := &receivedReport{receiveTime: time.Now(), Report: snapshot.PrepareReport(kind.Report)}
-		c.loop.PostEvent(eventloop.Control, func() {
-			if m := c.members[node]; m != nil {
+		c.loop.PostNodeEvent(node, eventloop.Control, func() {
+			if m := c.members[node]; m != nil && !report.isOlderThan(m.heldReport) {
 				m.heldReport, report.dequeueTime = report, time.Now()
 				c.releaseReport(node, m)
 			}
 		})
 	case *pb.NodeFrame_ClientRequest:
 		c.handleClientRequest(node, kind.ClientRequest)
-	case *pb.NodeFrame_Events, *pb.NodeFrame_LastLines, *pb.NodeFrame_LeaseRequest, *pb.NodeFrame_SlotStatus:
-		c.loop.PostEvent(eventloop.Bulk, func() { c.applyFrame(node, frame) })
 	default:
-		c.loop.PostEvent(eventloop.Control, func() { c.applyFrame(node, frame) })
+		c.loop.PostNodeEvent(node, c.choosePriority(frame), func() { c.applyFrame(node, frame) })
+	}
+}
+
+// choosePriority may run in any goroutine.
+func (c *Coordinator) choosePriority(frame *pb.NodeFrame) eventloop.Priority {
+	switch kind := frame.Kind.(type) {
+	case *pb.NodeFrame_Events:
+		// A report may be waiting for these lines, so the deadline of the stop must not overtake them.
+		if c.isCollectingReports.Load() && slices.ContainsFunc(kind.Events.Shards, func(events *pb.ShardEvents) bool { return len(events.Lines) > 0 }) {
+			return eventloop.Control
+		}
+		return eventloop.Bulk
+	case *pb.NodeFrame_LastLines, *pb.NodeFrame_LeaseRequest, *pb.NodeFrame_SlotStatus:
+		return eventloop.Bulk
+	default:
+		return eventloop.Control
 	}
 }
 
@@ -83,6 +97,8 @@ func (c *Coordinator) HandleTimeout() { c.debug.HandleTimeout(time.Now()) }
 // ExecuteEffects implements eventloop.Machine.
 func (c *Coordinator) ExecuteEffects() (deadline time.Time) {
 	effects := c.debug.TakeEffects()
+	openTime, _ := c.debug.GetCollectionState()
+	c.isCollectingReports.Store(!openTime.IsZero())
 	for _, broadcast := range effects.Directives {
 		c.sendDirective(broadcast)
 	}

@@ -124,6 +124,7 @@ func TestBuildWithHeldLinesEndsOnlyAfterTheResume(t *testing.T) {
 			events := &pb.ShardEvents{Shard: record.Id, Generation: 1, Passive: &pb.PassiveState{}, Lines: []*pb.LogLine{{Shard: record.Id, Sequence: 1}}}
 			c.HandleFrame(record.Current.Owner.Name, &pb.NodeFrame{Term: 1, Kind: &pb.NodeFrame_Events{Events: &pb.BuildEvents{Sequence: 1, Shards: []*pb.ShardEvents{events}}}})
 		}
+		synctest.Wait()
 		require.NoError(t, p.runRound(t.Context()))
 		require.False(t, c.isEnding())
 		require.Empty(t, c.copyLog().tail)

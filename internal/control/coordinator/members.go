@@ -29,7 +29,7 @@ type member struct {
 
 // HandleSessionStart brings node up to date. It is called before any frame of a new node session.
 func (c *Coordinator) HandleSessionStart(node ids.Node) {
-	c.loop.PostEvent(eventloop.Control, func() { c.resendState(node) })
+	c.loop.PostNodeEvent(node, eventloop.Control, func() { c.resendState(node) })
 }
 
 func (c *Coordinator) resendState(node ids.Node) {

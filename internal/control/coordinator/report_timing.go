@@ -27,6 +27,11 @@ type receivedReport struct {
 	receiveTime, dequeueTime time.Time
 }
 
+// isOlderThan reports whether the node created r before other, which may be nil. A large report takes the bulk link, so a later one can overtake it.
+func (r *receivedReport) isOlderThan(other *receivedReport) bool {
+	return other != nil && (r.Sequence < other.Sequence || r.Sequence == other.Sequence && r.UnconfirmedCount > other.UnconfirmedCount)
+}
+
 // sendDirective sends broadcast, and keeps its timestamps if the epoch collects reports.
 func (c *Coordinator) sendDirective(broadcast epoch.Broadcast) {
 	frame := &pb.ControllerFrame{Kind: &pb.ControllerFrame_Directive{Directive: broadcast.Directive}}

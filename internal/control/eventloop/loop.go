@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/base/ids"
 	"allstop/internal/base/wakeup"
 )
 
@@ -22,15 +23,15 @@ var ErrStopped = status.Error(codes.Unavailable, "this controller no longer coor
 // Priority selects the queue of an event.
 type Priority int
 
-// A waiting Control event runs before any waiting Bulk event.
+// A waiting Control event runs before any waiting Bulk event of another sender.
 const (
 	Control Priority = iota
 	Bulk
 )
 
-// queueCapacities lets the reports of the largest stop wait in the queue. The sender of a Bulk event
-// always waits, so one goroutine's events run in order at any priority.
-var queueCapacities = [...]int{Control: 1024, Bulk: 0}
+// queueCapacity lets a frame from each node of the largest build wait in either queue. The reader of a link serves
+// all builds, so it must not wait for one loop that is busy for a moment.
+const queueCapacity = 1024
 
 // Machine is the state that a loop owns.
 type Machine interface {
@@ -59,6 +60,7 @@ type waiter struct {
 // event is a queued event. taken closes when it leaves the queue; it is nil if its sender does not wait for that.
 type event struct {
 	handle func()
+	sender ids.Node
 	taken  chan struct{}
 }
 
@@ -117,7 +119,7 @@ func (l *Loop) takeEvents() (batch []event) {
 	batch, l.queues[Control] = l.queues[Control], nil
 	if bulk := l.queues[Bulk]; len(batch) == 0 && len(bulk) > 0 {
 		batch = []event{bulk[0]}
-		l.queues[Bulk] = slices.Delete(bulk, 0, 1)
+		bulk[0], l.queues[Bulk] = event{}, bulk[1:]
 	}
 	if len(l.queues[Bulk]) > 0 {
 		l.wake.NotifyReceiver()
@@ -151,13 +153,19 @@ func (l *Loop) GetStopped() <-chan struct{} { return l.stopped }
 
 // PostEvent queues handle, which does not run if the loop stops first. If the queue is at its capacity,
 // PostEvent waits until the loop takes the event, so a busy loop slows its senders.
-func (l *Loop) PostEvent(priority Priority, handle func()) {
+func (l *Loop) PostEvent(priority Priority, handle func()) { l.PostNodeEvent("", priority, handle) }
+
+// PostNodeEvent is PostEvent for an event of sender. One sender's events run in the order of their posting, at any priority.
+func (l *Loop) PostNodeEvent(sender ids.Node, priority Priority, handle func()) {
 	if wakeup.IsClosed(l.stopped) {
 		return
 	}
-	e := event{handle: handle}
+	e := event{handle: handle, sender: sender}
 	l.queueMutex.Lock()
-	if len(l.queues[priority]) >= queueCapacities[priority] {
+	if priority == Control {
+		l.promoteEventsLocked(sender)
+	}
+	if len(l.queues[priority]) >= queueCapacity {
 		e.taken = make(chan struct{})
 	}
 	l.queues[priority] = append(l.queues[priority], e)
@@ -169,6 +177,17 @@ func (l *Loop) PostEvent(priority Priority, handle func()) {
 		case <-l.stopped:
 		}
 	}
+}
+
+// promoteEventsLocked moves the Bulk events of sender to the end of the Control queue.
+func (l *Loop) promoteEventsLocked(sender ids.Node) {
+	isOfSender := func(e event) bool { return e.sender == sender }
+	for _, e := range l.queues[Bulk] {
+		if isOfSender(e) {
+			l.queues[Control] = append(l.queues[Control], e)
+		}
+	}
+	l.queues[Bulk] = slices.DeleteFunc(l.queues[Bulk], isOfSender)
 }
 
 // RunEvent returns once handle has run and its effects are executed.

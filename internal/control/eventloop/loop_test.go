@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/base/ids"
 	"allstop/internal/control/eventloop"
 )
 
@@ -24,7 +25,7 @@ func (r *recorder) ExecuteEffects() time.Time { return r.deadline }
 func (r *recorder) HandleTimeout() { r.events, r.deadline = append(r.events, "timeout"), time.Time{} }
 
 func (r *recorder) postEvent(priority eventloop.Priority, name string) {
-	go r.PostEvent(priority, func() { r.events = append(r.events, name) })
+	go r.PostNodeEvent(ids.Node(name), priority, func() { r.events = append(r.events, name) })
 	synctest.Wait()
 }
 
@@ -39,6 +40,7 @@ func TestControlEventsAndTimeoutsOvertakeBulkEvents(t *testing.T) {
 		r := startRecorder(t.Context())
 		r.RunEvent(func() { r.deadline = time.Now().Add(time.Second) })
 		r.PostEvent(eventloop.Bulk, func() { time.Sleep(2 * time.Second) })
+		synctest.Wait()
 		for range 100 {
 			r.postEvent(eventloop.Bulk, "lines")
 		}
@@ -83,6 +85,7 @@ func TestEventsOfOneSenderKeepTheirOrderAndABusyLoopSlowsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := startRecorder(t.Context())
 		r.PostEvent(eventloop.Bulk, func() { time.Sleep(time.Second) })
+		synctest.Wait()
 		startTime := time.Now()
 		var expected []string
 		for index := range 4000 {
@@ -97,5 +100,25 @@ func TestEventsOfOneSenderKeepTheirOrderAndABusyLoopSlowsIt(t *testing.T) {
 		}
 		r.RunEvent(func() {})
 		require.Equal(t, expected, r.events)
+	})
+}
+
+func TestBusyLoopDoesNotBlockAReaderAndKeepsTheOrderOfEachNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startRecorder(t.Context())
+		r.PostEvent(eventloop.Control, func() { time.Sleep(time.Second) })
+		synctest.Wait()
+		startTime := time.Now()
+		postNodeEvent := func(node ids.Node, priority eventloop.Priority, name string) {
+			r.PostNodeEvent(node, priority, func() { r.events = append(r.events, string(node)+" "+name) })
+		}
+		postNodeEvent("a", eventloop.Bulk, "lines")
+		postNodeEvent("b", eventloop.Bulk, "lines")
+		postNodeEvent("b", eventloop.Control, "report")
+		postNodeEvent("b", eventloop.Bulk, "status")
+		require.Zero(t, time.Since(startTime))
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		require.Equal(t, []string{"b lines", "b report", "a lines", "b status"}, r.events)
 	})
 }
