@@ -121,10 +121,23 @@ func (b *build) IsRestoringForCut() bool {
 
 func (b *build) HostsShard(id ids.Shard) bool { return b.shards.findHost(id) != nil }
 
-func (b *build) HasUnreleasedEnvelopes() bool {
-	return slices.ContainsFunc(b.shards.hosts, func(host *shardHost) bool {
-		return host.isRunning && !host.handover.holdsThreads() && host.shard.HasUnreleasedEnvelopes()
-	})
+func (h *shardHost) hasUnreleasedEnvelopes() bool {
+	return h.isRunning && !h.handover.holdsThreads() && h.shard.HasUnreleasedEnvelopes()
+}
+
+func (b *build) TrackUnreleasedEnvelopes() (isAnyUnreleased func() bool) {
+	lastIndexes := map[*shardHost]uint64{}
+	for _, host := range b.shards.hosts {
+		if host.hasUnreleasedEnvelopes() {
+			lastIndexes[host] = host.shard.GetLastIndex()
+		}
+	}
+	return func() bool {
+		return slices.ContainsFunc(b.shards.hosts, func(host *shardHost) bool {
+			lastIndex, isTracked := lastIndexes[host]
+			return isTracked && host.hasUnreleasedEnvelopes() && !host.shard.IsCommitted(lastIndex)
+		})
+	}
 }
 
 func (b *build) IsEnvelopePending(position *pb.LinkPosition) bool {

@@ -43,6 +43,7 @@ func (t *threadRun) waitForAlarm(alarm *buildclock.Alarm) error {
 	if t.build.clock.IsDue(alarm) {
 		return t.passGate(pb.Activity_ACTIVITY_CODE)
 	}
+	alarm.IsRelevantToStop = t.isHitCandidate
 	return t.waitUntil(pb.Activity_ACTIVITY_SLEEP, condition{isMet: alarm.HasFired, needsBuild: true})
 }
 

@@ -356,8 +356,11 @@ type Directive struct {
 	WakerShard *uint32 `protobuf:"varint,10,opt,name=waker_shard,json=wakerShard" json:"waker_shard,omitempty"`
 	// MODE_STOP: the coordinator has discarded the node's report of this unpublished epoch, and asks for another after this round.
 	DeliveryRound *DeliveryRound `protobuf:"bytes,11,opt,name=delivery_round,json=deliveryRound" json:"delivery_round,omitempty"`
-	// MODE_RUN, or with coalesce: the controller's monotonic clock when it created the directive.
-	SendTimeNs    int64 `protobuf:"fixed64,12,opt,name=send_time_ns,json=sendTimeNs" json:"send_time_ns,omitempty"`
+	// The controller's monotonic clock. MODE_RUN: when it created the directive. With coalesce or delivery_round:
+	// when it opened the epoch, from which the node computes the stop's remaining budget.
+	SendTimeNs int64 `protobuf:"fixed64,12,opt,name=send_time_ns,json=sendTimeNs" json:"send_time_ns,omitempty"`
+	// With coalesce: that of the StopRequest.
+	IsFailure     bool `protobuf:"varint,13,opt,name=is_failure,json=isFailure" json:"is_failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +470,13 @@ func (x *Directive) GetSendTimeNs() int64 {
 		return x.SendTimeNs
 	}
 	return 0
+}
+
+func (x *Directive) GetIsFailure() bool {
+	if x != nil {
+		return x.IsFailure
+	}
+	return false
 }
 
 // DeliveryRound lets a node that has reported exchange envelopes and run its threads once more, while its
@@ -879,7 +889,9 @@ type StopRequest struct {
 	ClockNs int64 `protobuf:"varint,3,opt,name=clock_ns,json=clockNs" json:"clock_ns,omitempty"`
 	// The shard whose message or result had just woken the thread that hit, if any. It may be waking other
 	// threads too, so the nodes coalesce until they have its EnvelopeBatch.marker.
-	WakerShard    *uint32 `protobuf:"varint,5,opt,name=waker_shard,json=wakerShard" json:"waker_shard,omitempty"`
+	WakerShard *uint32 `protobuf:"varint,5,opt,name=waker_shard,json=wakerShard" json:"waker_shard,omitempty"`
+	// The hit is a failure. Any thread may then hit too, and not only one that can reach a breakpoint.
+	IsFailure     bool `protobuf:"varint,6,opt,name=is_failure,json=isFailure" json:"is_failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -940,6 +952,13 @@ func (x *StopRequest) GetWakerShard() uint32 {
 		return *x.WakerShard
 	}
 	return 0
+}
+
+func (x *StopRequest) GetIsFailure() bool {
+	if x != nil {
+		return x.IsFailure
+	}
+	return false
 }
 
 // StepBlocked asks the coordinator to resume the whole build, because the stepping thread must wait.
@@ -2542,7 +2561,7 @@ var File_allstop_v1_epoch_proto protoreflect.FileDescriptor
 const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/epoch.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\x1a\x17allstop/v1/native.proto\"\xb7\x03\n" +
+	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\x1a\x17allstop/v1/native.proto\"\xd6\x03\n" +
 	"\tDirective\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12$\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x10.allstop.v1.ModeR\x04mode\x12\x14\n" +
@@ -2557,7 +2576,9 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"wakerShard\x12@\n" +
 	"\x0edelivery_round\x18\v \x01(\v2\x19.allstop.v1.DeliveryRoundR\rdeliveryRound\x12 \n" +
 	"\fsend_time_ns\x18\f \x01(\x10R\n" +
-	"sendTimeNsJ\x04\b\t\x10\n" +
+	"sendTimeNs\x12\x1d\n" +
+	"\n" +
+	"is_failure\x18\r \x01(\bR\tisFailureJ\x04\b\t\x10\n" +
 	"\"C\n" +
 	"\rDeliveryRound\x122\n" +
 	"\aawaited\x18\x01 \x03(\v2\x18.allstop.v1.LinkPositionR\aawaited\"m\n" +
@@ -2600,13 +2621,15 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aF\n" +
 	"\x18SatisfiedPassCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x88\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa7\x01\n" +
 	"\vStopRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bclock_ns\x18\x03 \x01(\x03R\aclockNs\x12&\n" +
 	"\vwaker_shard\x18\x05 \x01(\rB\x05\xaa\x01\x02\b\x01R\n" +
-	"wakerShardJ\x04\b\x04\x10\x05\"V\n" +
+	"wakerShard\x12\x1d\n" +
+	"\n" +
+	"is_failure\x18\x06 \x01(\bR\tisFailureJ\x04\b\x04\x10\x05\"V\n" +
 	"\vStepBlocked\x12\x17\n" +
 	"\astep_id\x18\x01 \x01(\x04R\x06stepId\x12.\n" +
 	"\x06origin\x18\x02 \x01(\v2\x16.allstop.v1.StepOriginR\x06origin\"\xc5\x02\n" +

@@ -50,6 +50,16 @@ func (m *Directive) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsFailure {
+		i--
+		if m.IsFailure {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.SendTimeNs != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SendTimeNs))
@@ -504,6 +514,16 @@ func (m *StopRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsFailure {
+		i--
+		if m.IsFailure {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.WakerShard != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.WakerShard))
@@ -2049,6 +2069,9 @@ func (m *Directive) SizeVT() (n int) {
 	if m.SendTimeNs != 0 {
 		n += 9
 	}
+	if m.IsFailure {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2210,6 +2233,9 @@ func (m *StopRequest) SizeVT() (n int) {
 	}
 	if m.WakerShard != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.WakerShard))
+	}
+	if m.IsFailure {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3097,6 +3123,26 @@ func (m *Directive) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SendTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFailure", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFailure = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4167,6 +4213,26 @@ func (m *StopRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WakerShard = &v
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFailure", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFailure = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,9 @@
 package interpreter
 
 import (
+	"maps"
+	"slices"
+
 	"go.starlark.net/starlark"
 
 	"allstop/internal/base/hitcondition"
@@ -65,7 +68,14 @@ func (p *Program) SetBreakpoints(set *pb.BreakpointSet) {
 			p.siteBreakpoints[site].Store(nil)
 		}
 	}
+	p.reachingEntries.Store(new(p.index.FindReachingEntries(slices.Collect(maps.Keys(armedSites)), "breakpoint")))
 	p.breakpointSet.Store(set)
+}
+
+// MayReachBreakpoint is false if a thread whose entry function has the index entryFunction can reach neither a breakpoint nor breakpoint().
+func (p *Program) MayReachBreakpoint(entryFunction uint32) bool {
+	entries := p.reachingEntries.Load()
+	return entries == nil || int(entryFunction) >= len(*entries) || (*entries)[entryFunction]
 }
 
 // trapAtSite traps if one of breakpoints, which may be nil, applies or the step ends at site.

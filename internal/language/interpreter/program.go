@@ -56,6 +56,8 @@ type Program struct {
 	// siteBreakpoints has one element for each site: nil, or the breakpoints that arm it.
 	siteBreakpoints []atomic.Pointer[[]*breakpoint]
 	breakpointSet   atomic.Pointer[pb.BreakpointSet]
+	// reachingEntries has the results of MayReachBreakpoint. It is nil before SetBreakpoints.
+	reachingEntries atomic.Pointer[[]bool]
 	// breakpointMutex serializes SetBreakpoints.
 	breakpointMutex sync.Mutex
 }

@@ -19,6 +19,12 @@ type Alarm struct {
 	sequence       uint64
 	hasFired       bool
 	isTimeout      bool
+	// IsRelevantToStop, unless it is nil, reports whether a stop may wait for this sleep.
+	IsRelevantToStop func() bool
+}
+
+func (a *Alarm) isAwaitedByStop() bool {
+	return !a.isTimeout && (a.IsRelevantToStop == nil || a.IsRelevantToStop())
 }
 
 // alarmQueues holds each pending alarm in byReading until the reading has reached its deadline, and then in byRunningTime.
@@ -143,7 +149,7 @@ func (c *Clock) resetTimer(now Instant) {
 	}
 }
 
-// HoldReadingForSleeps makes the reading stand still until those sleeps have ended that lack only running time, and at most
+// HoldReadingForSleeps makes the reading stand still until those relevant sleeps have ended that lack only running time, and at most
 // maxDuration of it. It returns that duration. A reading that advanced meanwhile would make all other nodes skip as much at the resume.
 func (c *Clock) HoldReadingForSleeps(maxDuration time.Duration) (duration time.Duration) {
 	if !c.isRunning() {
@@ -152,22 +158,23 @@ func (c *Clock) HoldReadingForSleeps(maxDuration time.Duration) (duration time.D
 	c.FireAlarms()
 	now := c.ReadInstant()
 	c.alarms.byRunningTime.DescendLessOrEqual(&Alarm{deadline: Instant{runningNs: now.runningNs + int64(maxDuration)}, sequence: math.MaxUint64}, func(a *Alarm) bool {
-		if !a.isTimeout {
+		isAwaited := a.isAwaitedByStop()
+		if isAwaited {
 			duration = time.Duration(max(a.deadline.runningNs-now.runningNs, 0))
 		}
-		return a.isTimeout
+		return !isAwaited
 	})
 	c.minReadingNs, c.offsetNs = now.ReadingNs, min(c.offsetNs, now.ReadingNs-now.runningNs-int64(duration))
 	return duration
 }
 
-// HasOverdueSleeps reports whether a sleep has not ended although the reading has reached its deadline.
+// HasOverdueSleeps reports whether a relevant sleep has not ended although the reading has reached its deadline.
 func (c *Clock) HasOverdueSleeps() (found bool) {
 	readingNs := c.ReadNs()
 	for _, queue := range []*btree.BTreeG[*Alarm]{c.alarms.byReading, c.alarms.byRunningTime} {
 		queue.Ascend(func(a *Alarm) bool {
 			// An absolute deadline that has only just passed lacks no running time.
-			found = found || !a.isTimeout && a.deadline.ReadingNs <= readingNs && a.deadline.runningNs > 0
+			found = found || a.deadline.ReadingNs <= readingNs && a.deadline.runningNs > 0 && a.isAwaitedByStop()
 			return !found && a.deadline.ReadingNs <= readingNs
 		})
 	}

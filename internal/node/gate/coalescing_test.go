@@ -13,8 +13,14 @@ import (
 )
 
 func (f *fixture) HostsShard(id ids.Shard) bool { return id == 0 }
-func (f *fixture) HasUnreleasedEnvelopes() bool { return f.hasUnreleasedEnvelopes }
+func (f *fixture) HasHitCandidates() bool       { return !f.lacksHitCandidates }
+func (f *fixture) CancelUnrelatedTurns()        { f.turnCancellationCount++ }
 func (*fixture) ExpediteCommits()               {}
+
+func (f *fixture) TrackUnreleasedEnvelopes() func() bool {
+	hadUnreleasedEnvelopes := f.hasUnreleasedEnvelopes
+	return func() bool { return hadUnreleasedEnvelopes && f.hasUnreleasedEnvelopes }
+}
 
 func (f *fixture) IsEnvelopePending(*pb.LinkPosition) bool { return f.isEnvelopePending }
 
@@ -141,7 +147,7 @@ func TestWokenThreadGetsItsTimeSliceAfterALostMarker(t *testing.T) {
 		f.scheduler.NewTask(nil, nil).LeaveSafePoint(true)
 		f.stopForHit(new(uint32(1)))
 		f.requirePhaseAfter(t, coalescingTimeout, Closing)
-		f.requirePhaseAfter(t, minClosingTime, Closed)
+		f.requirePhaseAfter(t, (epoch.StopTimeout-coalescingTimeout)/closingBudgetDivisor, Closed)
 		f.requireLimit(t, pb.CoalescingLimit_COALESCING_LIMIT_TIME)
 	})
 }
@@ -175,5 +181,90 @@ func TestRepeatedDirectiveDoesNotCancelTheMarker(t *testing.T) {
 		f.hasUnreleasedEnvelopes = false
 		f.passTime(coalescingWindow)
 		require.Equal(t, []uint64{expectedMarker}, f.sentMarkers)
+	})
+}
+
+func TestDelayOfTheDirectiveCountsAgainstCoalescing(t *testing.T) {
+	const delay, roundTrip = 100 * time.Millisecond, 3 * time.Millisecond
+	for name, directive := range map[string]*pb.Directive{
+		"marker":         {Coalesce: true, WakerShard: new(uint32(1))},
+		"delivery round": {DeliveryRound: &pb.DeliveryRound{Awaited: []*pb.LinkPosition{{FromShard: 1, LinkSequence: 1}}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runGateTest(t, func(t *testing.T, f *fixture) {
+				if directive.DeliveryRound != nil {
+					f.sendDirective(pb.Mode_MODE_STOP, nil)
+				}
+				f.directiveDelay, f.delayError, f.isEnvelopePending = delay, roundTrip, true
+				directive.Sequence, directive.Mode = f.sequence+1, pb.Mode_MODE_STOP
+				f.gate.ApplyDirective(1, directive, false, time.Now())
+				f.requirePhaseAfter(t, epoch.StopTimeout/2-delay-roundTrip, Closed)
+				f.requireLimit(t, pb.CoalescingLimit_COALESCING_LIMIT_TIME)
+			})
+		})
+	}
+}
+
+func TestTurnsAfterALateDirectiveLeaveTimeForTheReport(t *testing.T) {
+	for delay, expected := range map[time.Duration]time.Duration{
+		148 * time.Millisecond: 20 * time.Millisecond,
+		210 * time.Millisecond: minClosingTime,
+		// This stop is partial in any case.
+		time.Second: coalescingTimeout - coalescingWindow,
+	} {
+		runGateTest(t, func(t *testing.T, f *fixture) {
+			f.scheduler.NewTask(nil, nil).LeaveSafePoint(true)
+			f.directiveDelay = delay
+			f.stopForHit(nil)
+			f.requirePhaseAfter(t, coalescingWindow, Closing)
+			require.Equal(t, 1, f.turnCancellationCount)
+			f.requirePhaseAfter(t, expected, Closed)
+		})
+	}
+}
+
+func TestNodeWithoutHitCandidatesAwaitsNoMarker(t *testing.T) {
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		f.lacksHitCandidates = true
+		f.stopForHit(new(uint32(1)))
+		f.requirePhaseAfter(t, coalescingWindow, Closed)
+		f.requireLimit(t, pb.CoalescingLimit_COALESCING_LIMIT_UNSPECIFIED)
+	})
+}
+
+func TestNodeOfTheWakerStaysOpenUntilTheDirective(t *testing.T) {
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		f.lacksHitCandidates = true
+		f.gate.AddHit(&pb.Hit{Thread: 1}, new(uint32(0)))
+		f.gate.AdvanceStop()
+		f.passTime(coalescingTimeout / 2)
+		require.Equal(t, Coalescing, f.gate.GetPhase())
+		f.stopForHit(new(uint32(0)))
+		require.Equal(t, Closed, f.gate.GetPhase())
+		require.Len(t, f.sentMarkers, 1)
+	})
+}
+
+func TestMarkerDoesNotWaitForLaterTraffic(t *testing.T) {
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		f.hasUnreleasedEnvelopes = true
+		f.stopForHit(new(uint32(0)))
+		f.passTime(coalescingWindow)
+		f.scheduler.NewTask(nil, nil).LeaveSafePoint(true)
+		f.hasUnreleasedEnvelopes = false
+		f.gate.AdvanceStop()
+		require.Len(t, f.sentMarkers, 1)
+	})
+}
+
+func TestSleepOfAThreadThatCannotHitIsNeitherAwaitedNorEnded(t *testing.T) {
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		clock := f.gate.config.Clock
+		alarm := clock.SetAlarmAfter(clock.ReadInstant(), int64(maxWindowExtension), func() {})
+		alarm.IsRelevantToStop = func() bool { return false }
+		f.gate.ApplyDirective(1, &pb.Directive{Sequence: 2, Mode: pb.Mode_MODE_STOP, Coalesce: true, ClockNs: int64(maxWindowExtension)}, false, time.Now())
+		f.requirePhaseAfter(t, coalescingWindow, Closed)
+		f.requireLimit(t, pb.CoalescingLimit_COALESCING_LIMIT_UNSPECIFIED)
+		require.False(t, alarm.HasFired())
 	})
 }

@@ -59,8 +59,12 @@ type Host interface {
 	GetStepOrigin() *pb.StepOrigin
 	// HostsShard reports whether the shard is on this node.
 	HostsShard(id ids.Shard) bool
-	// HasUnreleasedEnvelopes reports whether an envelope waits for the commit of its event log.
-	HasUnreleasedEnvelopes() bool
+	// HasHitCandidates reports whether any thread may still add a hit to the stop.
+	HasHitCandidates() bool
+	// CancelUnrelatedTurns ends the turns that threads have yet to begin, unless those threads may add a hit.
+	CancelUnrelatedTurns()
+	// TrackUnreleasedEnvelopes returns a function that reports whether an envelope from before this call waits for the commit of its event log.
+	TrackUnreleasedEnvelopes() (isAnyUnreleased func() bool)
 	// IsEnvelopePending reports whether the receiving shard of position runs on this node, and has yet to accept that envelope.
 	IsEnvelopePending(position *pb.LinkPosition) bool
 	// BroadcastMarker sends marker to every other node of the build, after the envelopes released so far.

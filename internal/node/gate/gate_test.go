@@ -33,6 +33,8 @@ type fixture struct {
 	// The node hosts shard 0.
 	hasUnreleasedEnvelopes bool
 	isEnvelopePending      bool
+	lacksHitCandidates     bool
+	turnCancellationCount  int
 	sentMarkers            []uint64
 }
 

@@ -34,9 +34,11 @@ func (g *Gate) AddHit(hit *pb.Hit, wakerShard *uint32) {
 	case Open:
 		g.beginCoalescing(g.config.Clock.ReadNs())
 		g.coalescing.hasWaker = wakerShard != nil
+		g.coalescing.hostsOwnWaker = wakerShard != nil && g.config.Host.HostsShard(ids.Shard(*wakerShard))
 	case Stepping:
 		g.setPhase(Closed)
 	}
+	g.coalescing.isForFailure = g.coalescing.isForFailure || hit.Reason == pb.HitReason_HIT_REASON_FAILURE
 }
 
 func (g *Gate) sendStopRequest(request *pb.StopRequest) {
@@ -77,6 +79,10 @@ func (g *Gate) ApplyDirective(term ids.Term, directive *pb.Directive, hostsStep 
 		}
 		if effects.DeliveryRound != nil {
 			g.beginDeliveryRound(effects.DeliveryRound)
+		}
+		if directive.Coalesce || effects.DeliveryRound != nil {
+			g.adoptBudget(directive)
+			g.coalescing.isForFailure = g.coalescing.isForFailure || directive.IsFailure
 		}
 	}
 	if effects.GateStatus != nil && g.needsAcknowledgement(directive) {

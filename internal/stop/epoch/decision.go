@@ -33,8 +33,10 @@ const (
 	// maxSpeculativeRoundCount bounds the rounds that follow no new hit. It covers a binary tree of 2,047 threads.
 	maxSpeculativeRoundCount = 10
 	// minSpareBudget is the remaining budget above which a stop also runs delivery rounds that may add no hit.
-	// Each node of such a round has its whole ReportTimeout.
 	minSpareBudget = ReportTimeout
+	// minRoundBudget is the remaining budget above which a stop runs any round. A round discards reports, so it must end in time.
+	// With half of the budget, it may take as long as all reports and rounds before it together.
+	minRoundBudget = StopTimeout - CoalescingTimeout
 )
 
 // waitFacts holds what a stop lacks before its reports are worth merging, each with the time at which it stops waiting for that.
@@ -79,7 +81,7 @@ func chooseOutcome(f cutFacts, now time.Time) (state stopState, deadline time.Ti
 		return abandoning, time.Time{}
 	case !f.hasCause && now.Before(f.requesterDeadline):
 		return awaitingCause, f.requesterDeadline
-	case f.allowsRound(now) && f.hasPendingWakeups(f.hasSpareBudget(now)):
+	case f.hasRoundBudget(now) && f.needsRound(now):
 		return delivering, time.Time{}
 	case !f.isEpochReserved:
 		return awaitingReservation, time.Time{}
@@ -92,8 +94,10 @@ func (f cutFacts) hasSpareBudget(now time.Time) bool {
 	return f.hitCount > 1 && f.budgetEnd.Sub(now) > minSpareBudget
 }
 
-// allowsRound is true while rounds add hits, as far as the budget goes. Other rounds need spare budget.
-func (f cutFacts) allowsRound(now time.Time) bool {
+func (f cutFacts) hasRoundBudget(now time.Time) bool { return f.budgetEnd.Sub(now) > minRoundBudget }
+
+// needsRound is true while wakeups are pending and rounds add hits. Other rounds need spare budget.
+func (f cutFacts) needsRound(now time.Time) bool {
 	hasNewHit := f.hitCount > f.hitCountBeforeRound
-	return f.mayDeliver && now.Before(f.budgetEnd) && (hasNewHit || f.hasSpareBudget(now) && f.roundCount < maxSpeculativeRoundCount)
+	return f.mayDeliver && (hasNewHit || f.hasSpareBudget(now) && f.roundCount < maxSpeculativeRoundCount) && f.hasPendingWakeups(f.hasSpareBudget(now))
 }

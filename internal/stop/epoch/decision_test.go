@@ -27,7 +27,7 @@ func TestOutcomeOfAMergedCut(t *testing.T) {
 		expected    stopState
 	}{
 		"a pending wakeup":      {func(*cutFacts) {}, delivering},
-		"no budget":             {func(f *cutFacts) { f.budgetEnd = now }, publishing},
+		"no budget":             {func(f *cutFacts) { f.budgetEnd = now.Add(minRoundBudget) }, publishing},
 		"no new hit":            {func(f *cutFacts) { f.hitCountBeforeRound = 1 }, publishing},
 		"no reservation":        {func(f *cutFacts) { f.mayDeliver, f.isEpochReserved = false, false }, awaitingReservation},
 		"only stale hits":       {func(f *cutFacts) { f.hasCause = false }, abandoning},

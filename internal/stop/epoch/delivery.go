@@ -31,7 +31,7 @@ func (c *Coordinator) beginDeliveryRound(wakeups []*pb.LinkPosition, hitCount in
 		if round := rounds[m]; round != nil {
 			m.modeSequence, m.report, m.awaited = c.sequence, nil, true
 			directive := c.newDirective(directiveVariant{mode: pb.Mode_MODE_STOP, needsBreakpoints: !m.hasBreakpoints}, now)
-			directive.DeliveryRound = round
+			directive.DeliveryRound, directive.SendTimeNs = round, int64(s.openTime.Sub(c.config.TimestampOrigin))
 			c.effects.Directives = append(c.effects.Directives, Broadcast{Nodes: []ids.Node{m.name}, Directive: directive})
 		}
 	}

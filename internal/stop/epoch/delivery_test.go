@@ -30,7 +30,7 @@ func (f *fixture) newReceiverReport(function uint32) *pb.Report {
 func stopWithMessageInFlight(t *testing.T, receiverFunction uint32) *fixture {
 	f := newFixture(t, 3)
 	f.requestStop(0)
-	f.advanceTime(epoch.StopTimeout / 2)
+	f.advanceTime(epoch.CoalescingTimeout - 1)
 	f.confirmNodes(2)
 	f.sendReport(0, f.newSenderReport())
 	f.sendReport(1, f.newReceiverReport(receiverFunction))
@@ -41,7 +41,7 @@ func TestDeliveryRoundAddsTheHitOfAMessageInFlight(t *testing.T) {
 	f := stopWithMessageInFlight(t, 0)
 	require.Equal(t, []ids.Node{"node-0", "node-1"}, f.directedNodes)
 	require.Len(t, f.getDirective(1).DeliveryRound.Awaited, 1)
-	f.advanceTime(epoch.StopTimeout/2 - 1)
+	f.advanceTime(epoch.StopTimeout - epoch.CoalescingTimeout)
 	f.sendReport(0, f.newSenderReport())
 	stale := f.newReceiverReport(0)
 	stale.Sequence--
@@ -66,7 +66,7 @@ func TestDeliveryRoundWithoutANewHitIsTheLast(t *testing.T) {
 func TestNodeThatFallsSilentInADeliveryRoundDoesNotDelayTheStop(t *testing.T) {
 	f := stopWithMessageInFlight(t, 0)
 	f.sendReport(0, f.newSenderReport())
-	f.advanceTime(epoch.StopTimeout / 2)
+	f.advanceTime(epoch.StopTimeout - epoch.CoalescingTimeout + 1)
 	f.requireStop(1, 1, "s?s")
 }
 
@@ -113,11 +113,16 @@ func countDeliveryRounds(t *testing.T, receiverFunction uint32, roundDuration ti
 
 func TestDeliveryRoundsCoverEveryLevelWithinTheBudget(t *testing.T) {
 	require.EqualValues(t, 30, countDeliveryRounds(t, 0, time.Millisecond, func(round uint32) uint32 { return min(round+1, 30) }))
-	require.EqualValues(t, 30, countDeliveryRounds(t, 0, 7*time.Millisecond, func(round uint32) uint32 { return min(round+1, 30) }))
+	require.EqualValues(t, 30, countDeliveryRounds(t, 0, epoch.CoalescingTimeout/31, func(round uint32) uint32 { return min(round+1, 30) }))
 }
 
-func TestSlowDeliveryRoundsEndWithTheBudget(t *testing.T) {
-	require.EqualValues(t, 4, countDeliveryRounds(t, 0, epoch.StopTimeout/5, func(round uint32) uint32 { return round + 1 }))
+// Each round adds a hit, as in a pipeline.
+func TestEveryDeliveryRoundEndsWithinTheBudget(t *testing.T) {
+	for duration := time.Millisecond; duration < epoch.StopTimeout; duration += time.Millisecond {
+		roundCount := time.Duration(countDeliveryRounds(t, 0, duration, func(round uint32) uint32 { return round + 1 }))
+		require.Less(t, (roundCount+1)*duration, epoch.StopTimeout, "rounds of %v", duration)
+		require.GreaterOrEqual(t, (roundCount+1)*duration, epoch.CoalescingTimeout, "rounds of %v", duration)
+	}
 }
 
 func TestFastDeliveryRoundsPassThroughOtherFunctions(t *testing.T) {

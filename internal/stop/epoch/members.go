@@ -294,7 +294,7 @@ func (c *Coordinator) newDirective(variant directiveVariant, now time.Time) *pb.
 		directive.Epoch = c.stop.epoch
 		if request := c.stop.coalescedRequest; request != nil {
 			directive.Coalesce, directive.ClockNs, directive.WakerShard = true, c.limitHitClock(request.ClockNs, now), request.WakerShard
-			directive.SendTimeNs = sendTimeNs
+			directive.SendTimeNs, directive.IsFailure = sendTimeNs, request.IsFailure
 		}
 	}
 	return directive

@@ -10,9 +10,9 @@ import (
 const (
 	// ReportTimeout is the time from a directive until a participant reports even if some threads have not stopped. It lists those as unconfirmed.
 	ReportTimeout = 170 * time.Millisecond
-	// CoalescingTimeout bounds the time for which a participant waits for concurrent hits. Only overload or a failure
-	// reaches it. It leaves a node 80 ms of StopTimeout to report.
-	CoalescingTimeout = 150 * time.Millisecond
+	// CoalescingTimeout is the time after the opening of an epoch at which all waits for concurrent hits end, and from which
+	// no delivery round begins. The other half of StopTimeout is reserved for the reports.
+	CoalescingTimeout = StopTimeout / 2
 	// CutSequence is that of the directive that stops a failed build. No other directive of its term can override it.
 	CutSequence = 1<<64 - 1
 )
@@ -204,5 +204,5 @@ func (p *Participant) consumeHits(consumedHitID uint64) []*pb.Hit {
 }
 
 func (p *Participant) newStopRequest() *pb.StopRequest {
-	return &pb.StopRequest{Sequence: p.sequence, Epoch: p.epoch, ClockNs: p.firstHitClockNs}
+	return &pb.StopRequest{Sequence: p.sequence, Epoch: p.epoch, ClockNs: p.firstHitClockNs, IsFailure: p.hits[0].Reason == pb.HitReason_HIT_REASON_FAILURE}
 }

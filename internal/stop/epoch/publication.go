@@ -44,6 +44,9 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 	case delivering:
 		c.beginDeliveryRound(r.ListPendingWakeups(facts.hasSpareBudget(now)), facts.hitCount, now)
 	case publishing:
+		if !now.Before(s.budgetEnd) || !facts.hasRoundBudget(now) && facts.needsRound(now) {
+			s.recordLimit(pb.CoalescingLimit_COALESCING_LIMIT_TIME)
+		}
 		c.publishFirstRevision(r, facts.hasCause, now)
 	default:
 	}
@@ -68,9 +71,6 @@ func (c *Coordinator) describeCut(r *revision) cutFacts {
 
 func (c *Coordinator) publishFirstRevision(r *revision, hasCause bool, now time.Time) {
 	s := c.stop
-	if !now.Before(s.budgetEnd) {
-		s.recordLimit(pb.CoalescingLimit_COALESCING_LIMIT_TIME)
-	}
 	c.advanceClock(r, now)
 	c.describeStop(r.Snapshot)
 	if s.record != nil {

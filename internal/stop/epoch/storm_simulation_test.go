@@ -114,7 +114,7 @@ func runMessageStorm(t *testing.T, seed uint64, roundDuration time.Duration) *pb
 
 func TestMessageStormIsExactlyOneEpochInEveryOrder(t *testing.T) {
 	for seed := range uint64(30) {
-		shown := runMessageStorm(t, seed, epoch.StopTimeout/7)
+		shown := runMessageStorm(t, seed, epoch.CoalescingTimeout/7)
 		require.Len(t, shown.Hits, 200, "seed %d", seed)
 		require.True(t, shown.Complete, "seed %d", seed)
 		require.Empty(t, shown.CutViolations, "seed %d", seed)
@@ -125,5 +125,6 @@ func TestMessageStormIsExactlyOneEpochInEveryOrder(t *testing.T) {
 func TestStormThatOutlastsTheBudgetNamesThatLimit(t *testing.T) {
 	shown := runMessageStorm(t, 0, epoch.StopTimeout/2)
 	require.Less(t, len(shown.Hits), 200)
+	require.True(t, shown.Complete)
 	require.Equal(t, pb.CoalescingLimit_COALESCING_LIMIT_TIME, shown.Timing.CoalescingLimit)
 }

@@ -47,6 +47,7 @@ type Index struct {
 	Sites     []Site
 
 	functionIndexes map[syntax.Position]uint32
+	callers         callGraph
 	// comprehensions maps the position of each variable of a comprehension to its scope.
 	comprehensions map[syntax.Position]comprehensionScope
 }
@@ -66,6 +67,7 @@ func NewIndex(modules []*pb.Module) (*Index, error) {
 	index := &Index{
 		Files:           map[string]*syntax.File{},
 		functionIndexes: map[syntax.Position]uint32{},
+		callers:         callGraph{},
 		comprehensions:  map[syntax.Position]comprehensionScope{},
 	}
 	for _, module := range modules {
@@ -77,6 +79,7 @@ func NewIndex(modules []*pb.Module) (*Index, error) {
 			return nil, err
 		}
 		index.Files[file.Path] = file
+		index.callers.addCalls(anyCaller, file)
 		index.addFile(file)
 	}
 	return index, nil
