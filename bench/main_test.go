@@ -25,7 +25,7 @@ func TestScenariosRunAgainstExistingCluster(t *testing.T) {
 	cluster := harness.StartCluster(t, 4)
 	for name, arguments := range map[string]string{
 		"pool":        "--builds 7 --threads-per-node 100 --rate-per-node 100 --compilers-per-node 0 --duration 2s --stop-interval 200ms --snapshot-interval 2",
-		"pool-storms": typical + " --builds 2 --snapshot-interval 0",
+		"pool-storms": typical + " --builds 2 --snapshot-interval 0 --sleepers 2 --pipeline",
 		"silent":      typical,
 		"storms":      "--native --storm-threads 2 --storms 2 --storm-interval-ms 500 --steps 2",
 		"overload":    "--sessions 2 --threads 10 --duration 200ms",

@@ -35,6 +35,11 @@ const (
 // trafficMix lists the traffic of the builds of a mixed run, in turn. pool.star describes each kind.
 var trafficMix = []string{"messages", "compile", "bursts", "requests", "hung", "stall", "labels", "messages", "compile", "messages"}
 
+// coalescingMix is trafficMix for --traffic coalescing: the kinds in which a stop after a hit has the most to wait for.
+var coalescingMix = []string{"pipeline", "sleepers"}
+
+const coalescingTraffic = "coalescing"
+
 // poolRun is many builds that start together, each with a debug session that stops it every few seconds.
 type poolRun struct {
 	env                                               *environment
@@ -61,7 +66,7 @@ func definePool(flags *flag.FlagSet) func(context.Context, *environment) error {
 
 func newPoolRun(flags *flag.FlagSet) *poolRun {
 	run := &poolRun{figures: newPoolFigures(), probe: newFaultProbe()}
-	flags.StringVar(&run.traffic, "traffic", mixedTraffic, fmt.Sprintf("the traffic of the builds: mixed or one of %v", listTrafficKinds()))
+	flags.StringVar(&run.traffic, "traffic", mixedTraffic, fmt.Sprintf("the traffic of the builds: mixed, coalescing or one of %v", listTrafficKinds()))
 	flags.IntVar(&run.buildCount, "builds", 40, "builds, each with a debug session; they share the load of the pool")
 	flags.IntVar(&run.machineCount, "machines", 0, "the number of nodes for which the load is sized (default: the live nodes)")
 	flags.Float64Var(&run.threadsPerNode, "threads-per-node", 267, "threads of all builds, for each node")
@@ -82,12 +87,12 @@ func newPoolRun(flags *flag.FlagSet) *poolRun {
 }
 
 func listTrafficKinds() []string {
-	return slices.Compact(slices.Sorted(slices.Values(append([]string{nativeTraffic}, trafficMix...))))
+	return slices.Compact(slices.Sorted(slices.Values(append([]string{nativeTraffic}, slices.Concat(trafficMix, coalescingMix)...))))
 }
 
 func (r *poolRun) checkOptions() error {
-	if r.traffic != mixedTraffic && !slices.Contains(listTrafficKinds(), r.traffic) {
-		return fmt.Errorf("--traffic is %q, expected mixed or one of %v", r.traffic, listTrafficKinds())
+	if r.traffic != mixedTraffic && r.traffic != coalescingTraffic && !slices.Contains(listTrafficKinds(), r.traffic) {
+		return fmt.Errorf("--traffic is %q, expected mixed, coalescing or one of %v", r.traffic, listTrafficKinds())
 	}
 	if r.timeout <= r.duration {
 		return fmt.Errorf("--timeout is %v, expected more than the --duration of %v", r.timeout, r.duration)
@@ -163,8 +168,8 @@ func (r *poolRun) planBuilds() []*poolBuild {
 	builds := make([]*poolBuild, r.buildCount)
 	for index := range builds {
 		build := &poolBuild{traffic: r.traffic, nodeCount: nodeCount, holdsPause: index < r.heldBuildCount}
-		if r.traffic == mixedTraffic {
-			build.traffic = trafficMix[index%len(trafficMix)]
+		if mix := map[string][]string{mixedTraffic: trafficMix, coalescingTraffic: coalescingMix}[r.traffic]; mix != nil {
+			build.traffic = mix[index%len(mix)]
 		}
 		if build.traffic != "compile" && build.traffic != "hung" && build.traffic != nativeTraffic {
 			build.offeredRate = rate

@@ -16,18 +16,36 @@ SEED = get_param("seed", 1)
 # One thread in 20 passes the breakpoint lines, all at the same time.
 TICKER_COUNT = max(1, THREAD_COUNT // 20)
 TICK_MS = 500
+PIPELINE_TICK_MS = 50
 
-def run_ticker(end_ms):
+def run_ticker(end_ms, successor = None, has_predecessor = False):
+    """In a pipeline, the first ticker passes each tick to its successor, and so on."""
+    interval_ms = PIPELINE_TICK_MS if TRAFFIC == "pipeline" else TICK_MS
     pass_count, tick_ms = 0, 0
 
     # A breakpoint that is set just before end_ms is still hit.
     while tick_ms < end_ms + 2 * TICK_MS:
-        tick_ms = (get_time_ms() // TICK_MS + 1) * TICK_MS
-        sleep_until_ms(tick_ms)
+        if has_predecessor:
+            previous_ms, tick_ms = tick_ms, receive_message()
+            if tick_ms <= previous_ms:
+                fail("the tick %d follows %d" % (tick_ms, previous_ms))
+        else:
+            tick_ms = (get_time_ms() // interval_ms + 1) * interval_ms
+            sleep_until_ms(tick_ms)
+        if successor:
+            send_message(successor, tick_ms)
         pass_count += 1  # storm breakpoint
         pass_count -= 1  # immediate breakpoint
         if pass_count != 0:
             fail("pass_count is %d, expected 0" % pass_count)  # idle breakpoint
+
+def spawn_tickers(end_ms):
+    if TRAFFIC != "pipeline":
+        return [spawn_thread(run_ticker, end_ms) for _ in range(TICKER_COUNT)]
+    tickers = []
+    for index in range(TICKER_COUNT):
+        tickers.append(spawn_thread(run_ticker, end_ms, tickers[-1] if tickers else None, index < TICKER_COUNT - 1))
+    return tickers
 
 def wait_at_depth(depth):
     return receive_message() if depth == 0 else wait_at_depth(depth - 1) + 1
@@ -48,7 +66,7 @@ def run_real_compiler():
 
 def main():
     end_ms = get_time_ms() + DURATION_MS
-    tickers = [spawn_thread(run_ticker, end_ms) for _ in range(TICKER_COUNT)]
+    tickers = spawn_tickers(end_ms)
     thread_count = max(4, THREAD_COUNT - TICKER_COUNT)
     if TRAFFIC == "hung":
         issued_count, checked_count = run_hung_threads(thread_count, end_ms)

@@ -4,6 +4,8 @@ messages  steady senders
 bursts    all senders send the messages of BURST_INTERVAL_MS at once
 stall     one receiver in ten, and the busiest, does not read in every second STALL_MS
 requests  a few dozen receivers reply, and each sender waits for its reply
+sleepers  the senders wait in sleep_ms, which a late resume prolongs
+pipeline  steady senders; pool.star chains the threads that hit
 labels    the threads request the label os in the ratio 70:20:10
 """
 
@@ -91,7 +93,9 @@ def run_sender(labels, traffic, receivers, interval_ms, phase, end_ms, seed):
         due_ms = start_ms + int((sent_count + phase) * interval_ms)
         if traffic == "bursts":
             due_ms -= due_ms % BURST_INTERVAL_MS
-        if due_ms > now_ms:
+        if due_ms > now_ms and traffic == "sleepers":
+            sleep_ms(max(0, min(due_ms, end_ms) - now_ms))
+        elif due_ms > now_ms:
             sleep_until_ms(min(due_ms, end_ms))
         now_ms = get_time_ms()
         if now_ms >= end_ms:

@@ -25,6 +25,8 @@ const (
 // stormOptions are the parameters of typical.star.
 type stormOptions struct {
 	threadCount, rate, stormCount, stormIntervalMs, stormThreadCount, compilerCount, warmupMs, stepCount, listingCount, snapshotInterval int
+	sleeperCount                                                                                                                         int
+	isPipeline                                                                                                                           bool
 }
 
 func defineStormOptions(flags *flag.FlagSet) *stormOptions {
@@ -35,6 +37,8 @@ func defineStormOptions(flags *flag.FlagSet) *stormOptions {
 	flags.IntVar(&options.stormIntervalMs, "storm-interval-ms", 100, "build time between storms")
 	flags.IntVar(&options.stormThreadCount, "storm-threads", 200, "threads that hit in each storm")
 	flags.IntVar(&options.compilerCount, "compilers", 16, "threads that run CPU-bound commands; two for each core saturate a cluster")
+	flags.IntVar(&options.sleeperCount, "sleepers", 0, "threads that only call sleep_ms, and cannot reach a breakpoint")
+	flags.BoolVar(&options.isPipeline, "pipeline", false, "each storm thread wakes the next with a message, so a long storm takes several epochs")
 	flags.IntVar(&options.warmupMs, "warmup-ms", 10000, "build time before anything is measured")
 	flags.IntVar(&options.stepCount, "steps", 100, "steps after the last storm")
 	flags.IntVar(&options.listingCount, "listings", 10, "stops at which all stacks are listed, in each of four ways")
@@ -103,6 +107,7 @@ func (r *stormRun) launchBuild(ctx context.Context, markers ...string) (err erro
 	params := parameters{
 		"threads": r.threadCount, "rate": r.rate, "storms": r.stormCount, "storm_threads": r.stormThreadCount,
 		"compilers": r.compilerCount, "warmup_ms": r.warmupMs, "steps": r.stepCount, "storm_interval_ms": r.stormIntervalMs,
+		"sleepers": r.sleeperCount, "pipeline": r.isPipeline,
 	}
 	r.client, err = r.env.launchProgram(ctx, typicalProgram, params, markers...)
 	r.startTime = time.Now()

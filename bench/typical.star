@@ -15,14 +15,22 @@ COMPILER_COUNT = get_param("compilers", 600)
 WARMUP_MS = get_param("warmup_ms", 10000)
 QUIET_MS = get_param("quiet_ms", 5000)
 STEP_COUNT = get_param("steps", 100)
+SLEEPER_COUNT = get_param("sleepers", 0)
+IS_PIPELINE = get_param("pipeline", False)
 
-MESSENGER_COUNT = THREAD_COUNT - 1 - STORM_THREAD_COUNT - COMPILER_COUNT
+WORKER_COUNT = THREAD_COUNT - 1 - SLEEPER_COUNT
+MESSENGER_COUNT = WORKER_COUNT - STORM_THREAD_COUNT - COMPILER_COUNT
 RECEIVERS_PER_MESSENGER = 16
 
-def run_storms(start_ms, _early_messages, parent):
+def run_storms(start_ms, _early_messages, parent, has_predecessor, successor):
     passes = 0
     for index in range(STORM_COUNT):
-        sleep_until_ms(start_ms + WARMUP_MS + QUIET_MS + index * STORM_INTERVAL_MS)
+        if has_predecessor:
+            receive_message()
+        else:
+            sleep_until_ms(start_ms + WARMUP_MS + QUIET_MS + index * STORM_INTERVAL_MS)
+        if successor:
+            send_message(successor, index)
         passes += 1  # storm breakpoint
         passes += 1  # immediate breakpoint
     for _ in range(STEP_COUNT):
@@ -31,6 +39,10 @@ def run_storms(start_ms, _early_messages, parent):
 
     # The number of threads stays the same until every storm thread is done.
     receive_message()
+
+def run_sleeper(index):
+    while True:
+        sleep_ms(20 + index % 17)
 
 def run_compiler(_start_ms, _early_messages, seed):
     compile_forever(seed)
@@ -102,7 +114,8 @@ def finish_messengers(messengers):
 
 def main():
     spawn_ms = get_time_ms()
-    workers = [spawn_thread(run_worker, index, get_current_thread(), name = "worker %d" % index) for index in range(THREAD_COUNT - 1)]
+    workers = [spawn_thread(run_worker, index, get_current_thread(), name = "worker %d" % index) for index in range(WORKER_COUNT)]
+    sleepers = [spawn_thread(run_sleeper, index) for index in range(SLEEPER_COUNT)]
     by_node = {}
     for _ in workers:
         index, node = receive_message()
@@ -114,8 +127,9 @@ def main():
     storm_workers = take_workers(storm_queues, STORM_THREAD_COUNT)
     compilers = take_workers(queues[::-1], COMPILER_COUNT)
     messengers = take_workers(queues, MESSENGER_COUNT)
-    for worker in storm_workers:
-        send_message(worker, (run_storms, (get_current_thread(),)))
+    for index, worker in enumerate(storm_workers):
+        successor = storm_workers[index + 1] if IS_PIPELINE and index + 1 < len(storm_workers) else None
+        send_message(worker, (run_storms, (get_current_thread(), IS_PIPELINE and index > 0, successor)))
     for index, worker in enumerate(compilers):
         send_message(worker, (run_compiler, (index,)))
     for index, worker in enumerate(messengers):
@@ -138,7 +152,7 @@ def main():
         received_count += result.received_count
         for delay_ms, count in result.delivery_ms.items():
             delivery_ms[delay_ms] = delivery_ms.get(delay_ms, 0) + count
-    for worker in compilers + storm_workers:
+    for worker in compilers + storm_workers + sleepers:
         cancel_thread(worker)
     return {
         "node_count": len(by_node),
