@@ -12,7 +12,7 @@ import (
 // flagsAcceptingZero lists the numeric flags for which 0 is valid. All others must be positive.
 var flagsAcceptingZero = []string{
 	"barrier-processes", "compilers", "compilers-per-node", "cores", "edits", "ended", "fault-interval", "held-builds", "listings", "machines", "network-mbit-s",
-	"node-cpu-percent", "round-trip", "snapshot-interval", "stacks", "steps", "stops", "storm-interval-ms", "time-percent", "warmup-ms",
+	"node-cpu-percent", "round-trip", "sleepers", "snapshot-interval", "stacks", "steps", "stops", "storm-interval-ms", "time-percent", "warmup-ms",
 }
 
 // minimumsOfScenarios holds, by scenario and flag, the minimums above 1.

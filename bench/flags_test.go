@@ -16,7 +16,7 @@ func TestInvalidFlagsAreRefusedBeforeAnyBuild(t *testing.T) {
 	for commandLine, expected := range map[string]string{
 		"storms --snapshot-interval -1": "--snapshot-interval is -1, expected at least 0",
 		"pool --load 0":                 "--load is 0, expected at least 0.001",
-		"pool --traffic none":           `--traffic is "none", expected mixed or one of [bursts compile hung labels messages native requests stall]`,
+		"pool --traffic none":           `--traffic is "none", expected mixed, coalescing or one of [bursts compile hung labels messages native pipeline requests sleepers stall]`,
 		"pool --timeout 1s":             "--timeout is 1s, expected more than the --duration of 1m0s",
 		"pool --node-cpu-percent 15":    "--node-cpu-percent and --round-trip apply to a local cluster, expected no --config",
 		"storms --storm-threads 0":      "--storm-threads is 0, expected at least 1",
