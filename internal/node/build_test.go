@@ -34,6 +34,9 @@ type emptyLog struct{ logWriter }
 func (emptyLog) GetBacklogSize() int                  { return 0 }
 func (emptyLog) AppendEntry(transport.Message) uint64 { return 0 }
 func (emptyLog) FlushEntries()                        {}
+func (emptyLog) FlushUrgently()                       {}
+func (emptyLog) ScheduleFlush()                       {}
+func (emptyLog) ExpediteFlush()                       {}
 
 // The backlog ends with the previous log, and no commit of the new one may follow.
 func TestNewGenerationWakesThreadsThatWaitedForThePreviousLog(t *testing.T) {

@@ -35,6 +35,21 @@ func (w jointWriter) FlushEntries() {
 	w.present.FlushEntries()
 }
 
+func (w jointWriter) FlushUrgently() {
+	w.previous.FlushUrgently()
+	w.present.FlushUrgently()
+}
+
+func (w jointWriter) ScheduleFlush() {
+	w.previous.ScheduleFlush()
+	w.present.ScheduleFlush()
+}
+
+func (w jointWriter) ExpediteFlush() {
+	w.previous.ExpediteFlush()
+	w.present.ExpediteFlush()
+}
+
 func (w jointWriter) GetBacklogSize() int {
 	return max(w.previous.GetBacklogSize(), w.present.GetBacklogSize())
 }

@@ -17,6 +17,9 @@ import (
 type logWriter interface {
 	AppendEntry(entry transport.Message) uint64
 	FlushEntries()
+	FlushUrgently()
+	ScheduleFlush()
+	ExpediteFlush()
 	GetBacklogSize() int
 	ShouldCompact() bool
 	CompactLog(image []byte)
@@ -78,7 +81,7 @@ func (h *shardHost) applyEffects(effects shard.Effects) *pb.Outcome {
 // applyEffectsFrom is applyEffects for the effects of envelopes from sender.
 func (h *shardHost) applyEffectsFrom(sender ids.Shard, effects shard.Effects) *pb.Outcome {
 	if effects.NeedsFlush {
-		h.writer.FlushEntries()
+		h.flushLog()
 	}
 	for _, image := range effects.Started {
 		h.set.startThread(h, image, false)

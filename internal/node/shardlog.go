@@ -124,6 +124,15 @@ func (h *shardHost) appendRecord(record *pb.Record) {
 	h.writer.AppendEntry(record)
 }
 
+// flushLog lets the flush wait for the node's next group commit only until a stop begins, which may wait for any commit.
+func (h *shardHost) flushLog() {
+	if isStopping := !h.set.followsPeerClocks; isStopping {
+		h.writer.FlushEntries()
+	} else {
+		h.writer.ScheduleFlush()
+	}
+}
+
 func (h *shardHost) handleCommit(count uint64) {
 	h.applyEffects(h.shard.CommitRecords(count))
 	h.runCommitWaiters()

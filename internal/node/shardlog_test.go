@@ -22,6 +22,27 @@ type oversizedLog struct {
 func (*oversizedLog) ShouldCompact() bool { return true }
 func (l *oversizedLog) CompactLog([]byte) { l.compactionCount++ }
 
+// flushRecorder lists the kinds of its flushes.
+type flushRecorder struct {
+	emptyLog
+	flushes []string
+}
+
+func (l *flushRecorder) FlushEntries()  { l.flushes = append(l.flushes, "prompt") }
+func (l *flushRecorder) ScheduleFlush() { l.flushes = append(l.flushes, "scheduled") }
+
+func TestCommitsOfAStopWaitForNoGroup(t *testing.T) {
+	writer := &flushRecorder{}
+	set := newShardSet(shardServices{memory: newSharedMemory(), lock: &buildLock{}, link: newCoordinatorLink(1, "node-1", 0), notifyCommit: func() {}})
+	host := &shardHost{set: set, configuration: &pb.LogConfiguration{}, writer: writer}
+	host.shard = shard.New(host.id, host.appendRecord)
+	for _, set.followsPeerClocks = range []bool{true, false} {
+		_, effects := host.shard.RecordBarrier()
+		host.applyEffects(effects)
+	}
+	require.Equal(t, []string{"scheduled", "prompt"}, writer.flushes)
+}
+
 func TestLogOfALargeShardIsCompacted(t *testing.T) {
 	const shardSize = 64 << 20
 	writer := &oversizedLog{}

@@ -145,7 +145,12 @@ func (b *build) IsEnvelopePending(position *pb.LinkPosition) bool {
 	return host != nil && !host.handover.holdsThreads() && host.shard.GetAcceptedCount(ids.Shard(position.FromShard)) < position.LinkSequence
 }
 
-func (b *build) ExpediteCommits() { b.shards.mesh.SuspendThrottles() }
+func (b *build) ExpediteCommits() {
+	b.shards.mesh.SuspendThrottles()
+	for host := range b.shards.iterateRunningHosts {
+		host.writer.ExpediteFlush()
+	}
+}
 
 func (b *build) BroadcastMarker(marker uint64) {
 	batch, isSent := &pb.EnvelopeBatch{Build: b.id, Marker: marker}, map[ids.Node]bool{b.shards.self.Name: true}

@@ -42,6 +42,8 @@ type channel struct {
 	// throttle is nil at a router. intervalEnd belongs to the goroutine that writes.
 	throttle    *throttle
 	intervalEnd time.Duration
+	// getGroup is nil at a router and for a shortcut. Only the goroutine that reads uses it.
+	getGroup func() *frameGroup
 	// immediateFrame ends a wait for packetBudget or throttle.
 	immediateFrame wakeup.Signal
 
@@ -49,6 +51,7 @@ type channel struct {
 
 	mutex               sync.Mutex
 	window              window
+	answerTimer         *time.Timer // Nil until an answer has been delayed.
 	queue               bytes.Buffer
 	isWriting, isClosed bool
 }
@@ -131,6 +134,9 @@ func (c *channel) appendPacket(buffer []byte) []byte {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.window.isAnswerDelayed {
+		c.answerTimer.Stop()
+	}
 	header, size := c.window.takePacket()
 	if header.isRequest {
 		flags |= flagRequest
@@ -188,12 +194,12 @@ func (c *channel) readPackets(handle frameHandler) error {
 		}
 		header := packetHeader{isRequest: packet[0]&flagRequest != 0, answerCount: packet[1]}
 		c.isPeerIsolated.Store(packet[0]&flagIsolated != 0)
-		c.updateWindow(func(w *window) { w.beginHandling(header) })
 		stream := packet[packetHeaderSize:]
 		if len(partialFrame) > 0 {
 			stream = append(partialFrame, stream...)
 		}
-		remainder, err := parseFrames(stream, handle)
+		var remainder []byte
+		c.handlePacket(header, len(packet), func() { remainder, err = parseFrames(stream, handle) })
 		if err != nil {
 			return err
 		}
@@ -202,7 +208,6 @@ func (c *channel) readPackets(handle frameHandler) error {
 		} else {
 			partialFrame = bytes.Clone(remainder)
 		}
-		c.updateWindow((*window).endHandling)
 	}
 }
 

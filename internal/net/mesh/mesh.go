@@ -15,6 +15,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"allstop/internal/base/ids"
@@ -32,6 +33,7 @@ type Mesh struct {
 	// tickOrigin is shared by all channels, so that their ticks wake an idle node only once.
 	tickOrigin time.Time
 	throttle   *throttle
+	lastGroup  atomic.Pointer[frameGroup]
 	// requestShortcut is nil unless shortcuts are enabled.
 	requestShortcut func(to ids.Node)
 	// setTrunks is nil unless this node is a dedicated router.
@@ -69,7 +71,10 @@ func (m *Mesh) HandleFrames(protocol Protocol, handle func(from Sender, payload 
 	m.handlers[protocol] = handle
 }
 
-func (m *Mesh) serveChannel(c *channel) { c.serveFrames(m.tickOrigin, m.newHandler(c)) }
+func (m *Mesh) serveChannel(c *channel) {
+	c.getGroup = m.getGroup
+	c.serveFrames(m.tickOrigin, m.newHandler(c))
+}
 
 func (m *Mesh) newHandler(c *channel) frameHandler {
 	peer := c.link.GetPeer()
@@ -77,6 +82,9 @@ func (m *Mesh) newHandler(c *channel) frameHandler {
 		from := Sender{Name: ids.Node(peer.Name), channel: c}
 		if c.leadsToRouter {
 			from.Name = ids.Node(header.origin)
+		}
+		if header.urgency == urgencyImmediate {
+			from.replyUrgency = urgencyImmediate
 		}
 		if handle := m.handlers[header.protocol]; handle != nil {
 			handle(from, payload)
@@ -88,11 +96,13 @@ func (m *Mesh) newHandler(c *channel) frameHandler {
 type Sender struct {
 	Name    ids.Node
 	channel *channel
+	// replyUrgency is urgencyImmediate for an immediate frame, and otherwise urgencyPrompt.
+	replyUrgency urgency
 }
 
-// SendReply sends message back over the link that the frame arrived on.
+// SendReply sends message back over the link that the frame arrived on. The reply to a frame of SendImmediately does not wait either.
 func (s Sender) SendReply(protocol Protocol, message transport.Message) {
-	s.channel.sendMessage(frameHeader{protocol: protocol, destination: []byte(s.Name)}, message)
+	s.channel.sendMessage(frameHeader{protocol: protocol, urgency: s.replyUrgency, destination: []byte(s.Name)}, message)
 }
 
 // SendMessage encodes message and queues it for the node with the name to, whatever its incarnation.
@@ -137,6 +147,10 @@ func (m *Mesh) chooseChannel(to ids.Node) *channel {
 		s.isUsed.Store(true)
 		return s.channel.Load()
 	}
+	return m.chooseRouterLocked()
+}
+
+func (m *Mesh) chooseRouterLocked() *channel {
 	var fallback *channel
 	for _, router := range m.routers {
 		c := router.current.Load()

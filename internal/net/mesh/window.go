@@ -37,10 +37,16 @@ type window struct {
 	queuedSize int
 	// needsRequest is set while prompt frames are queued, or a probe is due.
 	needsRequest bool
+	// hasPromptFrames also counts those that a handler has queued.
+	hasPromptFrames bool
 	// isFlushDue is set once lazy frames have waited for a tick, or an immediate frame is queued.
 	isFlushDue bool
 	// isHandling is set while the frames of a packet are handled, and isHandlingRequest if that is a request.
 	isHandling, isHandlingRequest bool
+	// holdCount counts the callers that are queueing frames for one packet.
+	holdCount int
+	// isAnswerDelayed is set while the pending answer waits for a prompt frame, or for the channel's timer.
+	isAnswerDelayed bool
 	// unansweredCount counts this end's requests, and pendingAnswerCount the peer's.
 	unansweredCount, pendingAnswerCount uint8
 	// unansweredTicks is the time since the last answer, and idleTicks since the last packet of any kind.
@@ -50,6 +56,7 @@ type window struct {
 // addFrame notes a queued frame. One that a handler queues is part of the answer, and so needs no request.
 func (w *window) addFrame(size int, isLazy bool) {
 	w.queuedSize += size
+	w.hasPromptFrames = w.hasPromptFrames || !isLazy
 	w.needsRequest = w.needsRequest || !isLazy && !w.isHandlingRequest
 }
 
@@ -61,11 +68,15 @@ func (w *window) beginHandling(header packetHeader) {
 	}
 }
 
-func (w *window) endHandling() {
+// endHandling reports whether it has delayed an answer, which needs mayDelay. Only the answer to a single request is delayed.
+func (w *window) endHandling(mayDelay bool) (hasDelayed bool) {
 	if w.isHandlingRequest {
 		w.pendingAnswerCount++
+		hasDelayed = mayDelay && w.pendingAnswerCount == 1 && !w.hasPromptFrames
+		w.isAnswerDelayed = hasDelayed
 	}
 	w.isHandling, w.isHandlingRequest = false, false
+	return hasDelayed
 }
 
 func (w *window) isPacketFull() bool { return w.queuedSize >= maxPacketSize }
@@ -78,8 +89,16 @@ func (w *window) mayRequest() bool {
 }
 
 func (w *window) isWriteDue() bool {
-	return w.pendingAnswerCount > 0 || !w.isHandling && (w.isFlushDue || w.mayRequest())
+	isAnswerDue := w.pendingAnswerCount > 0 && (!w.isAnswerDelayed || w.hasPromptFrames)
+	return !w.isHandling && w.isFlushDue || w.holdCount <= 0 && (isAnswerDue || !w.isHandling && w.mayRequest())
 }
+
+// holdPacket makes the frames that are queued until releasePacket share a packet. An immediate frame does not wait for that.
+func (w *window) holdPacket() { w.holdCount++ }
+
+func (w *window) releasePacket() { w.holdCount-- }
+
+func (w *window) endAnswerDelay() { w.isAnswerDelayed = false }
 
 // takePacket returns the header of the next packet, and the number of queued bytes that it carries.
 func (w *window) takePacket() (header packetHeader, size int) {
@@ -90,6 +109,7 @@ func (w *window) takePacket() (header packetHeader, size int) {
 	size = min(w.queuedSize, maxPacketSize)
 	w.queuedSize -= size
 	w.pendingAnswerCount, w.isFlushDue, w.needsRequest = 0, false, w.queuedSize > 0
+	w.hasPromptFrames, w.isAnswerDelayed = w.needsRequest, false
 	return header, size
 }
 

@@ -42,7 +42,7 @@ func (e *simulatedEnd) writeIfDue(peer *simulatedEnd) bool {
 func (e *simulatedEnd) advanceReader() bool {
 	switch {
 	case e.isHandling:
-		e.endHandling()
+		e.endHandling(false)
 	case len(e.arriving) > 0:
 		e.beginHandling(e.arriving[0].header)
 		e.receivedSize += e.arriving[0].size

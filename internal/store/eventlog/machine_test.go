@@ -22,11 +22,13 @@ type writerFixture struct {
 	sent    map[ids.Node][]*pb.EventLogWrite
 }
 
-func newWriterFixture() *writerFixture {
+func newWriterFixture() *writerFixture { return newWriterFixtureWithBackups("a", "b") }
+
+func newWriterFixtureWithBackups(names ...ids.Node) *writerFixture {
 	f := &writerFixture{backups: map[ids.Node]*backupMachine{}, sent: map[ids.Node][]*pb.EventLogWrite{}}
-	peers := []*pb.Peer{{Name: "a"}, {Name: "b"}}
-	for _, peer := range peers {
-		f.backups[peer.Name] = newBackupMachine(0, newBlockStore(""))
+	var peers []*pb.Peer
+	for _, name := range names {
+		peers, f.backups[name] = append(peers, &pb.Peer{Name: name}), newBackupMachine(0, newBlockStore(""))
 	}
 	f.writerMachine = newWriterMachine(testID, 1, peers, nil, func(to *pb.Peer, frame *pb.EventLogFrame) {
 		f.sent[to.Name] = append(f.sent[to.Name], proto.CloneOf(frame.GetWrite()))

@@ -68,6 +68,7 @@ type Service struct {
 	// recoveryStallTimeout bounds a recovery's wait for its next content. A slow link may take any time for all of it.
 	recoveryStallTimeout time.Duration
 
+	groups     *groupCommitter
 	writers    sync.Map // From writer id to *Writer.
 	recoveries sync.Map // From recovery id to chan sealResponse.
 	// sealAnswers runs, in order, the disk reads that would otherwise block a link's reader.
@@ -97,6 +98,7 @@ func NewService(directory string, self *pb.Peer, nodeMesh *mesh.Mesh) (*Service,
 		sealAnswers:          make(chan func(), maxPendingSealCount),
 		backups:              newBackupMachine(self.Incarnation, newBlockStore(directory)),
 	}
+	s.groups = newGroupCommitter(getGroupInterval(), s.flushGroup)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.workers.Go(func() { s.backups.store.runSpiller(s.ctx) })
 	s.workers.Go(s.runSealAnswers)

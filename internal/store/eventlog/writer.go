@@ -7,6 +7,7 @@ import (
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
+	"allstop/internal/net/mesh"
 	"allstop/internal/net/transport"
 )
 
@@ -31,6 +32,7 @@ type WriterConfig struct {
 // Once all entries are committed it has no timer.
 type Writer struct {
 	service  *Service
+	build    ids.Build
 	onReady  func()
 	onCommit func(index uint64)
 	onFence  func()
@@ -40,6 +42,8 @@ type Writer struct {
 	timer     *time.Timer
 	timerTime time.Duration // At or before the machine's deadline.
 	isClosed  bool
+	// scheduledOffset is the end of the entries that wait for the next group commit.
+	scheduledOffset uint64
 	// releaseLinks releases the direct links to the backups.
 	releaseLinks []func()
 }
@@ -48,12 +52,13 @@ type Writer struct {
 func (s *Service) OpenWriter(config WriterConfig) *Writer {
 	w := &Writer{
 		service:   s,
+		build:     config.ID.Build,
 		onReady:   config.OnReady,
 		onCommit:  config.OnCommit,
 		onFence:   config.OnFence,
-		machine:   newWriterMachine(config.ID, rand.Uint64(), config.Backups, config.Image, s.sendFrame),
 		timerTime: never,
 	}
+	w.machine = newWriterMachine(config.ID, rand.Uint64(), config.Backups, config.Image, w.sendFrameLocked)
 	w.timer = time.AfterFunc(never, w.handleTimer)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -87,6 +92,48 @@ func (w *Writer) FlushEntries() {
 	defer w.mutex.Unlock()
 	w.machine.flushEntries()
 	w.advanceTimeLocked(w.service.getTime())
+}
+
+// FlushUrgently is FlushEntries for a commit that a stop waits for. It writes to all backups at once, and neither
+// the writes nor their acknowledgements wait for other frames.
+func (w *Writer) FlushUrgently() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.machine.flushUrgently()
+	w.advanceTimeLocked(w.service.getTime())
+}
+
+// ScheduleFlush is FlushEntries, except that a busy node leaves the flush to its next group commit, for up to 16 ms.
+func (w *Writer) ScheduleFlush() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if now := w.service.getTime(); w.service.groups.deferFlush(now, w.build) {
+		w.scheduledOffset = w.machine.getEndOffset()
+	} else {
+		w.machine.flushEntries()
+		w.advanceTimeLocked(now)
+	}
+}
+
+// ExpediteFlush calls FlushEntries if a flush waits for the next group commit, or the last one is not committed yet.
+func (w *Writer) ExpediteFlush() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.scheduledOffset > w.machine.commitOffset {
+		w.scheduledOffset = 0
+		w.machine.flushEntries()
+		w.advanceTimeLocked(w.service.getTime())
+	}
+}
+
+// joinGroup flushes if a flush is scheduled, or the lazy delay of an entry may end before the next group.
+func (w *Writer) joinGroup(now time.Duration, secondary ids.Node) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if interval := w.service.groups.interval; w.scheduledOffset > w.machine.dueOffset || w.machine.lazyDeadline <= now+2*interval {
+		w.machine.flushInGroup(secondary, 2*interval)
+		w.advanceTimeLocked(now)
+	}
 }
 
 // GetBacklogSize returns the bytes that are appended and not committed. The caller bounds them by
@@ -127,6 +174,14 @@ func (w *Writer) Close() {
 	w.service.writers.Delete(w.machine.writerID)
 }
 
+func (w *Writer) sendFrameLocked(to *pb.Peer, frame *pb.EventLogFrame) {
+	if w.machine.hasUrgentEntries() {
+		w.service.mesh.SendImmediately(to.Name, mesh.ProtocolEventLog, frame)
+	} else {
+		w.service.sendFrame(to, frame)
+	}
+}
+
 func (w *Writer) handleTimer() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -137,7 +192,11 @@ func (w *Writer) handleTimer() {
 func (w *Writer) handleAcknowledgement(from ids.Node, acknowledgement *pb.EventLogWriteAcknowledgement) {
 	w.mutex.Lock()
 	now, wasReady, previousIndex := w.service.getTime(), w.machine.isReady(), w.machine.commitIndex
+	previousSecondary := w.machine.getSecondary()
 	w.machine.handleAcknowledgement(now, from, acknowledgement)
+	if secondary := w.machine.getSecondary(); secondary != previousSecondary {
+		w.service.groups.setSecondary(secondary)
+	}
 	w.advanceTimeLocked(now)
 	isReady, index := w.machine.isReady(), w.machine.commitIndex
 	w.mutex.Unlock()

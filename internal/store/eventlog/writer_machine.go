@@ -51,6 +51,10 @@ type writerMachine struct {
 
 	dueOffset    uint64 // The stream before it must be committed now.
 	lazyDeadline time.Duration
+	// urgentOffset is the end of the entries that go to every backup at once.
+	urgentOffset uint64
+	// hedgeFloor raises minHedgeDelay for the due entries.
+	hedgeFloor   time.Duration
 	commitOffset uint64
 	commitIndex  uint64
 	entryEnds    []uint64 // The end offsets of the entries after commitIndex.
@@ -102,8 +106,39 @@ func (m *writerMachine) appendEntry(now time.Duration, entry transport.Message) 
 }
 
 func (m *writerMachine) flushEntries() {
-	m.dueOffset, m.lazyDeadline = m.getEndOffset(), never
+	m.dueOffset, m.lazyDeadline, m.hedgeFloor = m.getEndOffset(), never, 0
 }
+
+func (m *writerMachine) flushUrgently() {
+	m.flushEntries()
+	m.urgentOffset = m.dueOffset
+}
+
+func (m *writerMachine) hasUrgentEntries() bool { return m.commitOffset < m.urgentOffset }
+
+// flushInGroup is flushEntries for a group commit, whose logs should all write to the same links. It makes the backup
+// secondary no primary, and delays the hedge by hedgeFloor, unless an earlier flush is still to be committed.
+func (m *writerMachine) flushInGroup(secondary ids.Node, hedgeFloor time.Duration) {
+	if m.commitOffset < m.dueOffset {
+		hedgeFloor = m.hedgeFloor
+	} else if index, last := m.findReplica(secondary), len(m.replicas)-1; index >= 0 && m.replicas[last].isUpToDate(m.image.Number) {
+		m.replicas[index], m.replicas[last] = m.replicas[last], m.replicas[index]
+	}
+	m.flushEntries()
+	m.hedgeFloor = hedgeFloor
+}
+
+// isUpToDate reports whether the backup answers, and has the image with imageNumber.
+func (r *replica) isUpToDate(imageNumber uint64) bool {
+	return r.imageNumber == imageNumber && r.entries.timeoutCount == 0
+}
+
+func (m *writerMachine) findReplica(name ids.Node) int {
+	return slices.IndexFunc(m.replicas, func(r *replica) bool { return r.peer.Name == name })
+}
+
+// getSecondary returns the backup that ranks last.
+func (m *writerMachine) getSecondary() ids.Node { return m.replicas[len(m.replicas)-1].peer.Name }
 
 func (m *writerMachine) shouldCompact() bool {
 	return m.getEndOffset()-m.image.BaseOffset > max(m.image.Size, compactionFloor)
@@ -135,7 +170,7 @@ func (m *writerMachine) isReady() bool {
 
 // handleAcknowledgement needs only the backup's name, because no other incarnation answers a write to this one.
 func (m *writerMachine) handleAcknowledgement(now time.Duration, from ids.Node, state *pb.EventLogWriteAcknowledgement) {
-	index := slices.IndexFunc(m.replicas, func(r *replica) bool { return r.peer.Name == from })
+	index := m.findReplica(from)
 	if index < 0 || state.EndOffset > m.getEndOffset() {
 		return
 	}
@@ -221,6 +256,9 @@ func (m *writerMachine) advanceTime(now time.Duration) time.Duration {
 
 // getHedgeTime returns the time from which a primary is overdue.
 func (m *writerMachine) getHedgeTime() time.Duration {
+	if m.hasUrgentEntries() {
+		return 0
+	}
 	hedgeTime := never
 	for _, r := range m.listPrimaries() {
 		switch entries := &r.entries; {
@@ -229,7 +267,7 @@ func (m *writerMachine) getHedgeTime() time.Duration {
 			// With nothing in flight, the primary still lacks an image.
 			return 0
 		default:
-			hedgeTime = min(hedgeTime, entries.inFlight[0].sendTime+min(max(2*r.roundTrip, minHedgeDelay), maxHedgeDelay))
+			hedgeTime = min(hedgeTime, entries.inFlight[0].sendTime+min(max(2*r.roundTrip, minHedgeDelay, m.hedgeFloor), maxHedgeDelay))
 		}
 	}
 	return hedgeTime
