@@ -24,6 +24,8 @@ const (
 	minQueuedCount = 8
 	// maxExtraJobCount bounds the further jobs that a series of cache hits admits, since a hit takes no CPU slot.
 	maxExtraJobCount = 128
+	// maxTransitFactor bounds the jobs between the client and the nodes, as a multiple of the slots.
+	maxTransitFactor = 2
 	// poolRefreshInterval is how soon a build uses nodes that have joined.
 	poolRefreshInterval = 10 * time.Second
 	// emptyPoolTimeout equals the timeout after which a client that can finish alone gives up the controllers.
@@ -44,6 +46,8 @@ type Capacity struct {
 	mutex         sync.Mutex
 	size          PoolSize
 	extraJobCount int
+	// dispatchTime and commandTime are decaying sums of the arguments of RecordTimes.
+	dispatchTime, commandTime float64
 }
 
 // PoolSize describes the nodes that a build can use.
@@ -121,7 +125,25 @@ func (c *Capacity) GetSize() PoolSize {
 func (c *Capacity) GetJobCount() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.size.SlotCount + max(c.size.SlotCount/4, minQueuedCount) + c.extraJobCount
+	return c.size.SlotCount + max(c.size.SlotCount/4+c.countTransitJobsLocked(), minQueuedCount) + c.extraJobCount
+}
+
+// countTransitJobsLocked returns the jobs that are on their way to a node or back while all slots are busy. By Little's law, they
+// relate to the slots as their latency does to the duration of a command. The way back is taken to be as long as the dispatch.
+func (c *Capacity) countTransitJobsLocked() int {
+	if c.commandTime == 0 {
+		return 0
+	}
+	return int(float64(c.size.SlotCount) * min(2*c.dispatchTime/c.commandTime, maxTransitFactor))
+}
+
+// RecordTimes takes NodeRun.DispatchLatency and the duration of the command of a run that was no cache hit.
+// Neither includes the wait for a slot, which more jobs would lengthen. The sums cover about the last run on each slot.
+func (c *Capacity) RecordTimes(dispatchLatency, commandDuration time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	decay := 1 - 1/float64(max(c.size.SlotCount, minQueuedCount))
+	c.dispatchTime, c.commandTime = c.dispatchTime*decay+dispatchLatency.Seconds(), c.commandTime*decay+commandDuration.Seconds()
 }
 
 // RecordRun admits more jobs after a cache hit, and resets their number after a miss.

@@ -1,6 +1,7 @@
 package poolsession
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,6 +63,8 @@ type NodeRun struct {
 	LastOutput []byte
 	// LastCall is the end of the last attempt, likewise. It is nil if that attempt had none.
 	LastCall *ThreadCall
+	// DispatchLatency is the time that the last attempt took to get a thread and its first hints.
+	DispatchLatency time.Duration
 }
 
 // RepeatAttempt calls attempt until it succeeds. It returns the reason instead if the command must run on the client.
@@ -121,10 +124,11 @@ func (r *NodeRun) RunAndVerify(ctx context.Context, waitForInputs func(context.C
 
 // runOnNode gives a command that runs out of memory twice the CPU slots, up to a whole node.
 func (r *NodeRun) runOnNode(ctx context.Context) (*ThreadCall, error) {
+	startTime := r.Clock.ReadTime()
 	if err := r.EnsureThread(ctx); err != nil {
 		return nil, err
 	}
-	for {
+	for r.DispatchLatency = 0; ; {
 		r.hintTime, r.runTime = r.Writes.ReadClock(), r.ReadFileClock()
 		hints, err := r.fileJob.EncodeHints()
 		if err != nil {
@@ -132,6 +136,7 @@ func (r *NodeRun) runOnNode(ctx context.Context) (*ThreadCall, error) {
 		}
 		fields := starlark.StringDict{"hints": starlark.Bytes(hints), "cpus": starlark.MakeInt(r.CPUCount), "force": starlark.String(r.ForceReason)}
 		maps.Copy(fields, r.Fields)
+		r.DispatchLatency = cmp.Or(r.DispatchLatency, r.Clock.ReadTime()-startTime)
 		call, err := r.takeStep(ctx, newRemoteStep(fields))
 		if err != nil || call.GetField("out_of_memory") != starlark.True {
 			return call, err

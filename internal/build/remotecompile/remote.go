@@ -165,6 +165,7 @@ func (r *jobRun) runSuccessfully(ctx context.Context, run *poolsession.NodeRun) 
 	if result.IsCached {
 		r.ExplainRun(ctx, "cache hit")
 	} else {
+		r.Capacity.RecordTimes(run.DispatchLatency, result.Duration)
 		r.ExplainRun(ctx, "it ran on %s, because %s", call.Node, cmp.Or(r.command.UncachedReason, call.GetText("reason")))
 	}
 	return result, verification, nil
