@@ -56,6 +56,9 @@ func (s *shardSet) followSuccession(record *pb.Shard) {
 			s.logs.DropLog(standby.getLogID(standby.configuration), standby.configuration.Backups)
 		}
 	}
+	if s.lastAssignment.sequence == 0 {
+		delete(s.handoverAssignments, id)
+	}
 	if s.standbys[id] == nil && s.self.EqualVT(log.GetOwner()) {
 		standby = s.newHost(id, log)
 		standby.isRelocated, s.standbys[id] = true, standby

@@ -8,8 +8,10 @@ Tier 2. Status: fixed
 
 **Cause.** A successor starts its shard only after a directive, and there is none before the start.
 
-**Fix.** Before the start a shard moves by a recovery, since no thread has run.
+**Fix.** Before the start an assignment says that no directive follows, and the successor starts the shard behind its closed gate.
 
-**Test.** `TestShardMovesWithoutAHandoverBeforeTheStart` (internal/control/coordinator).
+**First attempt.** The shard moved by a recovery if the build had not started when the move was planned. The simulation found that a build can start during that write to Raft, and a stop then showed `main` as `lost` although no node had failed.
+
+**Test.** `TestShardIsHandedOverRepeatedlyBeforeTheStart` (test/recovery), and the simulation's check "lost in a handover".
 
 **Cost.** None measured.

@@ -976,6 +976,7 @@ type Assignment struct {
 	IsUrgent bool `protobuf:"varint,4,opt,name=is_urgent,json=isUrgent" json:"is_urgent,omitempty"`
 	// The sequence of the coordinator's last directive to any node. A shard that is handed over to the receiver starts only
 	// after a later one, because the receiver's gate may be in the state of a time when it was no member.
+	// It is 0 while the build waits for its start: no gate has been open, and no directive would follow.
 	DirectiveSequence uint64 `protobuf:"varint,5,opt,name=directive_sequence,json=directiveSequence" json:"directive_sequence,omitempty"`
 	// That of BuildOptions.
 	IsLowPriority bool `protobuf:"varint,80,opt,name=is_low_priority,json=isLowPriority" json:"is_low_priority,omitempty"`

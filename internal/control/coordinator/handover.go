@@ -17,10 +17,6 @@ import (
 // beginHandover is the entry point for every reason to leave a live node. It replaces any handover of record.
 // It returns false, and changes nothing, if a log can have no backup or the last handover has just timed out.
 func (p *plan) beginHandover(record *pb.Shard, successor *pb.NodeStatus, awaitsCommands bool) bool {
-	if p.isBeforeStart && record.Handover == nil {
-		// No thread has run, so a recovery loses nothing. A successor would wait for a directive.
-		return p.reassignShard(record, successor)
-	}
 	if p.isHandoverDeferred(record) {
 		return false
 	}

@@ -135,15 +135,3 @@ func TestOverdueHandoverIsAbandonedAndGetsLongerNextTime(t *testing.T) {
 	reportOverdue()
 	require.Nil(t, pool.shards[0].Handover)
 }
-
-func TestShardMovesWithoutAHandoverBeforeTheStart(t *testing.T) {
-	pool := newTestPool(4, 1)
-	pool.placeThreads(nil, 1)
-	owner := pool.shards[0].Current.Owner
-	pool.findNode(owner).Record.Draining = true
-	plan := pool.planner.newPlan(pool.shards, pool.nodes)
-	plan.isBeforeStart = true
-	plan.repairShards(pool.ready, false, pool.now)
-	require.Nil(t, plan.shards[0].Handover)
-	require.NotEqual(t, owner.Name, plan.shards[0].Current.Owner.Name)
-}

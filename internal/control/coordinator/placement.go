@@ -84,7 +84,6 @@ func (p *placer) runRound(ctx context.Context) error {
 		requests, readyGenerations, plan.recoveryErrors = c.leaseRequests, maps.Clone(c.readyGenerations), maps.Clone(c.recoveryErrors)
 		c.leaseRequests, c.nodes = nil, plan.nodes
 		plan.isStopping = isInEpoch && !c.debug.IsStopped()
-		plan.isBeforeStart = !isInEpoch && !c.debug.IsStarted()
 		plan.resetDiskEvictions(c.threads.ListShardThreads)
 		plan.findEmptyShards(c.threads.ListShardThreads)
 		c.checkTermination(c.debug.IsStopped())

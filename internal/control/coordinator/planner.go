@@ -47,8 +47,6 @@ type plan struct {
 	emptyShards map[uint32]bool
 	// isStopping is set while a stop collects its reports.
 	isStopping bool
-	// isBeforeStart is set while the build waits for its debugger, and its nodes have no directive.
-	isBeforeStart bool
 	// now is the argument of repairShards.
 	now time.Time
 	// recoveryErrors holds, by shard, the last failure of an owner to recover it, or of a successor to take it over.

@@ -21,8 +21,14 @@ func (e shardEntry) continues(earlier shardOwnership) bool {
 // isHandedOver reports whether the present ownership began with a handover.
 func (e shardEntry) isHandedOver() bool { return e.firstUnbrokenGeneration < e.firstGeneration }
 
-// GetSequence returns the sequence of the last directive.
-func (c *Coordinator) GetSequence() uint64 { return c.sequence }
+// GetSequence returns pb.Assignment.directive_sequence.
+func (c *Coordinator) GetSequence() uint64 {
+	if c.phase == PhaseRunning && !c.started {
+		return 0
+	}
+	// The first directive of a later term is a probe, which starts no shard.
+	return max(c.sequence, 1)
+}
 
 // followHandovers lets a step go on on the successor of its shard, unless it is in a command that has ended.
 // It adds the members that need a directive to directed.
