@@ -30,9 +30,8 @@ func (n *node) answerLastLinesRequest(session *membership.Session, frame *pb.Con
 	if index >= 0 && answer.Source != pb.LastLinesSource_LAST_LINES_SOURCE_OWNER {
 		image, entries, err := n.logs.ReadCopy(eventlog.ID{Build: frame.Build, Shard: record.Id, Generation: record.Active.Generation}, backups[index])
 		if err == nil && answer.Threads != nil {
-			err = shard.DecodeThreadList(answer.Threads, image, entries)
-		}
-		if err == nil {
+			answer.Lines, err = shard.DecodeThreadList(answer.Threads, image, entries)
+		} else if err == nil {
 			answer.Lines, err = shard.DecodeUnsavedLines(id, image, entries)
 		}
 		if err == nil {

@@ -28,7 +28,7 @@ func (c *Coordinator) requestThreadLists() {
 	for _, record := range c.shards {
 		for _, backup := range record.Active.GetBackups() {
 			key := threadListRequest{record.Id, record.Active.Generation, backup.Name}
-			if _, isRequested := c.threadListRequests[key]; !isRequested && c.debug.LacksThreadList(ids.Shard(record.Id)) {
+			if _, isRequested := c.threadListRequests[key]; !isRequested && c.debug.NeedsBackupListing(ids.Shard(record.Id)) {
 				c.threadListRequests[key] = false
 				request := &pb.LastLinesRequest{Shard: record, ListsThreads: true}
 				c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_LastLinesRequest{LastLinesRequest: request}}, backup.Name)

@@ -81,12 +81,25 @@ func (c *Coordinator) LacksThreadList(shard ids.Shard) bool {
 	return isUnlisted && !c.backupListedShards[shard]
 }
 
+// NeedsBackupListing reports whether the open epoch lacks the threads of shard, and cannot expect them from its owner. Each backup decodes
+// its whole copy for a listing, so an owner that is in contact has until the stop has nothing else to wait for.
+func (c *Coordinator) NeedsBackupListing(shard ids.Shard) bool {
+	if !c.LacksThreadList(shard) {
+		return false
+	}
+	return !c.isOwnerInContact(c.unlistedShards[shard]) || c.phase != PhaseStopping || c.stop.state != awaitingReports
+}
+
+func (c *Coordinator) isOwnerInContact(owner nodeIncarnation) bool {
+	m := c.membersByName[owner.name]
+	return m != nil && m.nodeIncarnation == owner && m.isAlive()
+}
+
 // awaitsShardState reports whether the open stop needs the state of a shard of an earlier term. Debuggers show the predecessor's stop
 // until this one replaces it, so it waits for no failed node whose threads and lines it knows: more nodes may fail during each recovery.
 func (c *Coordinator) awaitsShardState() bool {
 	for shard, owner := range c.unlistedShards {
-		m := c.membersByName[owner.name]
-		if m != nil && m.nodeIncarnation == owner && m.isAlive() || !c.backupLoggedShards[shard] {
+		if c.isOwnerInContact(owner) || !c.backupLoggedShards[shard] {
 			return true
 		}
 	}

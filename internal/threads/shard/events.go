@@ -56,13 +56,14 @@ func (s *state) fillThreadList(events *pb.ShardEvents) {
 	}
 }
 
-// DecodeThreadList adds to events the threads in the event log of events.Shard.
-func DecodeThreadList(events *pb.ShardEvents, image []byte, entries [][]byte) error {
+// DecodeThreadList adds to events the threads in the event log of events.Shard, and returns the result of DecodeUnsavedLines.
+func DecodeThreadList(events *pb.ShardEvents, image []byte, entries [][]byte) ([]*pb.LogLine, error) {
 	decoded, err := decodeState(ids.Shard(events.Shard), image, entries)
-	if err == nil {
-		decoded.fillThreadList(events)
+	if err != nil {
+		return nil, err
 	}
-	return err
+	decoded.fillThreadList(events)
+	return decoded.lines, nil
 }
 
 // reportPassive notifies the coordinator, once for each state, that only an envelope can wake a thread of the shard.
