@@ -31,7 +31,7 @@ type AgentConfig struct {
 	GetLoad func() *pb.NodeLoad
 	// HandleShares, unless it is nil, gets the shares in each heartbeat of a controller that has a quorum. It must not block.
 	HandleShares func(shares *pb.PoolShares)
-	// HandleFrame runs in the reader goroutine of the frame's link, and may keep the frame.
+	// HandleFrame gets the frames of one link and build in order, and all others concurrently. It may keep the frame.
 	HandleFrame func(session *Session, frame *pb.ControllerFrame)
 	// HandleViewChange runs after the pool view has changed.
 	HandleViewChange func()

@@ -16,6 +16,10 @@ import (
 	"allstop/internal/net/transport"
 )
 
+// maxControlReportSize bounds the reports on the control link. Both ends encode, compress and decode one frame of a link
+// at a time, which takes about 10 ms for this size, and the reports of other builds must not wait for more.
+const maxControlReportSize = 256 << 10
+
 // Session is the node's end of one session with one controller.
 type Session struct {
 	controller string
@@ -46,8 +50,10 @@ func (s *Session) SendFrame(frame *pb.NodeFrame) {
 	send := s.bulk.Load().SendMessage
 	switch frame.Kind.(type) {
 	case *pb.NodeFrame_StopRequest, *pb.NodeFrame_Report:
-		send = s.control.SendInline
-		s.hasSent.Store(true)
+		if frame.SizeVT() <= maxControlReportSize {
+			send = s.control.SendInline
+			s.hasSent.Store(true)
+		}
 	case nil, *pb.NodeFrame_GateStatus, *pb.NodeFrame_StepBlocked:
 		send = s.control.SendMessage
 		s.hasSent.Store(true)
@@ -158,7 +164,13 @@ func (a *Agent) runSession(ctx context.Context, address string) error {
 	control.SendMessage(a.buildHeartbeat())
 
 	readLink := func(link *transport.Link, silence *silenceTimer) {
-		cancel(readFrames(link, silence, func(frame *pb.ControllerSessionFrame) { a.handleSessionFrame(session, link, frame) }))
+		dispatcher := newFrameDispatcher(func(frame *pb.ControllerFrame) { a.config.HandleFrame(session, frame) })
+		defer dispatcher.waitForHandlers()
+		cancel(readFrames(link, silence, func(frame *pb.ControllerSessionFrame) {
+			if a.handleSessionFrame(session, link, frame); frame.GetBuild() != nil {
+				dispatcher.dispatchFrame(frame.GetBuild())
+			}
+		}))
 	}
 	a.handleSessionFrame(session, control, firstFrame)
 	var readers sync.WaitGroup
@@ -193,6 +205,7 @@ func (a *Agent) dialLink(ctx context.Context, target transport.Target, lane tran
 	return link, nil
 }
 
+// handleSessionFrame leaves the frame of a build to the link's frameDispatcher.
 func (a *Agent) handleSessionFrame(session *Session, link *transport.Link, frame *pb.ControllerSessionFrame) {
 	switch kind := frame.Kind.(type) {
 	case nil: // See Registry.PingNode.
@@ -201,7 +214,6 @@ func (a *Agent) handleSessionFrame(session *Session, link *transport.Link, frame
 		if link == session.control {
 			session.hasReceived.Store(true)
 		}
-		a.config.HandleFrame(session, kind.Build)
 	case *pb.ControllerSessionFrame_Heartbeat:
 		session.delayEstimator.AddSample(kind.Heartbeat.GetRequestTimeNs(), kind.Heartbeat.GetSendTimeNs(), time.Now())
 		a.recordCommandIndex(kind.Heartbeat)
