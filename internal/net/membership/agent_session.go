@@ -16,8 +16,8 @@ import (
 	"allstop/internal/net/transport"
 )
 
-// maxControlReportSize bounds the reports on the control link. Both ends encode, compress and decode one frame of a link
-// at a time, which takes about 10 ms for this size, and the reports of other builds must not wait for more.
+// maxControlReportSize bounds the reports on the control link. Both ends process one frame of a link
+// at a time, so a larger report uses the bulk link, where the reports of other builds do not wait for it.
 const maxControlReportSize = 256 << 10
 
 // Session is the node's end of one session with one controller.
@@ -47,13 +47,18 @@ type Session struct {
 // SendFrame encodes frame and queues it on the link for its kind. It never blocks, and drops the frame if
 // the session has closed.
 func (s *Session) SendFrame(frame *pb.NodeFrame) {
+	var message transport.Message = &pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Build{Build: frame}}
 	send := s.bulk.Load().SendMessage
 	switch frame.Kind.(type) {
 	case *pb.NodeFrame_StopRequest, *pb.NodeFrame_Report:
-		if frame.SizeVT() <= maxControlReportSize {
-			send = s.control.SendInline
-			s.hasSent.Store(true)
+		if frame.SizeVT() > maxControlReportSize {
+			// The link would encode it with its mutex held, for which other builds wait with their locks held.
+			encoded, _ := transport.AppendMessage(nil, message) // The generated encoder has no failure path.
+			message = transport.RawMessage(encoded)
+			break
 		}
+		send = s.control.SendInline
+		s.hasSent.Store(true)
 	case nil, *pb.NodeFrame_GateStatus, *pb.NodeFrame_StepBlocked:
 		send = s.control.SendMessage
 		s.hasSent.Store(true)
@@ -62,7 +67,7 @@ func (s *Session) SendFrame(frame *pb.NodeFrame) {
 			send = s.bulk.Load().SendLazily
 		}
 	}
-	send(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Build{Build: frame}})
+	send(message)
 }
 
 // EstimateDelay returns the time since the controller's monotonic clock read sendTimeNs, less the lowest latency of the control link.
