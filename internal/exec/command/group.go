@@ -132,6 +132,7 @@ func (g *Group) FreezeCommands() <-chan struct{} {
 	if len(g.running) == 0 {
 		close(g.freeze.confirmed)
 	}
+	g.account.freezingCount = g.countFreezingSlotsLocked()
 	g.runner.slots.setFrozen(&g.account, true)
 	return g.freeze.confirmed
 }
@@ -154,6 +155,7 @@ func (g *Group) ThawCommands() {
 		return
 	}
 	// A command that must yield does so first, and therefore stays frozen.
+	g.account.freezingCount = 0
 	g.runner.slots.setFrozen(&g.account, false)
 	g.freeze.thaw()
 	g.freeze = nil
@@ -257,4 +259,19 @@ func (g *Group) confirmFreezeLocked(command *Command) {
 	if len(request.unconfirmed) == 0 {
 		close(request.confirmed)
 	}
+	if g.account.freezingCount > 0 {
+		g.account.freezingCount = g.countFreezingSlotsLocked()
+		g.runner.slots.grantRequests()
+	}
+}
+
+// countFreezingSlotsLocked returns the slots of the commands that have yet to confirm the freeze. A command
+// that started in such a slot would compete for the CPU with the freeze, which a stop waits for.
+func (g *Group) countFreezingSlotsLocked() (count int) {
+	for command := range g.freeze.unconfirmed {
+		if command.slots != nil && !command.yield.isYielded && command != g.freeze.exempt {
+			count += command.slots.count
+		}
+	}
+	return count
 }

@@ -66,6 +66,8 @@ type slotAccount struct {
 	yieldedCount int
 	queue        list.List
 	frozen       bool
+	// freezingCount is the part of usedCount that a frozen account does not lend yet, because its commands still run.
+	freezingCount int
 	// blockingWaitCount is the sum of the arguments of Group.AddBlockingWaits.
 	blockingWaitCount int
 }
@@ -319,7 +321,7 @@ func (a *slotAccount) getDemand() int {
 
 func (a *slotAccount) countActiveSlots() int {
 	if a.isLending() {
-		return 0
+		return a.freezingCount
 	}
 	return a.usedCount
 }
