@@ -105,7 +105,7 @@ func (g *Group) AddBlockingWaits(delta int) {
 	g.runner.slots.grantRequests()
 }
 
-// FreezeCommands begins to freeze the group and lends its slots to other groups. It never blocks. The channel
+// FreezeCommands begins to freeze the group, and lends each slot to other groups once no process uses it. It never blocks. The channel
 // closes once the kernel has confirmed that no process of the group runs; it never closes if ThawCommands comes
 // first. Repeated calls return the same channel until ThawCommands or SetStep.
 func (g *Group) FreezeCommands() <-chan struct{} {

@@ -58,6 +58,8 @@ type testController struct {
 	sessionCount atomic.Int32
 	// frames has no buffer, so the reader of a link waits until the test takes its frame.
 	frames chan *pb.NodeFrame
+	// beforeFrame, unless it is nil, runs in that reader first.
+	beforeFrame atomic.Pointer[func(*pb.NodeFrame)]
 }
 
 // startController returns a ready controller on which node-0 is registered with incarnation 1.
@@ -65,8 +67,13 @@ func startController(t *testing.T, pool *transporttest.Pool, name string) *testC
 	c := &testController{member: pool.NewMember(identity.RoleController, name), proxy: proxytest.New(t), frames: make(chan *pb.NodeFrame)}
 	c.Registry = NewRegistry(c.member.Server, RegistryConfig{
 		HandleSessionStart: func(ids.Node) { c.sessionCount.Add(1) },
-		HandleFrame:        func(_ ids.Node, frame *pb.NodeFrame) { c.frames <- frame },
 		HandleNodeChange:   func() {},
+		HandleFrame: func(_ ids.Node, frame *pb.NodeFrame) {
+			if beforeFrame := c.beforeFrame.Load(); beforeFrame != nil {
+				(*beforeFrame)(frame)
+			}
+			c.frames <- frame
+		},
 	})
 	c.SetPool(buildPool(1))
 	c.SetReady(true)
@@ -115,9 +122,9 @@ func newTestAgent(t *testing.T, pool *transporttest.Pool, record *pb.NodeRecord,
 		HandleViewChange: func() {},
 		HandleFrame: func(session *Session, frame *pb.ControllerFrame) {
 			if frame.GetDirective() != nil {
-				session.SendFrame(&pb.NodeFrame{Build: frame.Build, Kind: &pb.NodeFrame_GateStatus{GateStatus: &pb.GateStatus{}}})
+				session.SendFrame(&pb.NodeFrame{Build: frame.Build, Term: frame.Term, Kind: &pb.NodeFrame_GateStatus{GateStatus: &pb.GateStatus{}}})
 			} else {
-				session.SendFrame(&pb.NodeFrame{Build: frame.Build, Kind: &pb.NodeFrame_Ended{Ended: true}})
+				session.SendFrame(&pb.NodeFrame{Build: frame.Build, Term: frame.Term, Kind: &pb.NodeFrame_Ended{Ended: true}})
 			}
 		},
 	})
@@ -136,19 +143,24 @@ func buildDirective(build ids.Build) *pb.ControllerFrame {
 	return &pb.ControllerFrame{Build: build, Kind: &pb.ControllerFrame_Directive{Directive: &pb.Directive{}}}
 }
 
-func TestFramesArriveInOrderOnBothLinks(t *testing.T) {
+func TestFramesOfABuildArriveInOrderOnBothLinks(t *testing.T) {
 	_, controller, _ := startSession(t)
-	const frameCount = 500
-	for build := range ids.Build(frameCount) {
-		controller.SendFrame(buildDirective(build), "node-0")
-		controller.SendFrame(&pb.ControllerFrame{Build: build, Kind: &pb.ControllerFrame_End{End: true}}, "node-0")
-		controller.SendFrame(buildDirective(build), "unknown")
+	const buildCount, termCount = 5, 100
+	for term := range ids.Term(termCount) {
+		for build := range ids.Build(buildCount) {
+			directive := buildDirective(build)
+			directive.Term = term
+			controller.SendFrame(directive, "node-0")
+			controller.SendFrame(&pb.ControllerFrame{Build: build, Term: term, Kind: &pb.ControllerFrame_End{End: true}}, "node-0")
+			controller.SendFrame(directive, "unknown")
+		}
 	}
-	nextBuildByLink := map[bool]ids.Build{}
-	for range 2 * frameCount {
+	nextTermsByLink := map[bool]*[buildCount]ids.Term{false: {}, true: {}}
+	for range 2 * buildCount * termCount {
 		frame := <-controller.frames
-		require.Equal(t, nextBuildByLink[frame.GetEnded()], frame.Build)
-		nextBuildByLink[frame.GetEnded()]++
+		nextTerms := nextTermsByLink[frame.GetEnded()]
+		require.Equal(t, nextTerms[frame.Build], frame.Term)
+		nextTerms[frame.Build]++
 	}
 	waitUntil(t, func() bool { return controller.ListNodes()[0].Load.GetThreadCount() == 7 })
 }
