@@ -47,6 +47,9 @@ const (
 	networkLabel        = "   last node: in the network and socket queues"
 	eventQueueLabel     = "   last node: in the event queue"
 	logWaitLabel        = "   last node: waiting for log lines"
+	// These are differences within one complete stop. The time outside the epoch is that before its opening and after its publication.
+	mergeLabel         = "   last report to snapshot published"
+	outsideEpochSuffix = ": outside the epoch"
 	// listedCount is the number of nodes, errors or builds that the output names in one list.
 	listedCount = 8
 )
@@ -101,6 +104,10 @@ func (f *poolFigures) recordStop(label string, stopped dapclient.Stopped, latenc
 	} {
 		f.recordSample(label, time.Duration(durationNs))
 	}
+	if stopped.Complete {
+		f.recordSample(mergeLabel, time.Duration(timing.PublishNs-timing.LastReportNs))
+		f.recordSample(getOutsideEpochLabel(label), latency-time.Duration(timing.PublishNs))
+	}
 	f.updateFigures(func() {
 		f.deliveryRoundCounts[fmt.Sprintf("%d rounds", timing.DeliveryRoundCount)]++
 		if stopped.Complete {
@@ -110,6 +117,12 @@ func (f *poolFigures) recordStop(label string, stopped dapclient.Stopped, latenc
 			f.incompleteCount++
 		}
 	})
+}
+
+// getOutsideEpochLabel takes the label of a kind of stop.
+func getOutsideEpochLabel(label string) string {
+	request, _, _ := strings.Cut(label, " to stopped")
+	return request + outsideEpochSuffix
 }
 
 func (f *poolFigures) recordMissingStop()     { f.updateFigures(func() { f.missingCount++ }) }
@@ -233,6 +246,7 @@ func (f *poolFigures) printStops() error {
 		f.incompleteCount, f.missingCount, f.formatStopQuantile(0.5), f.formatStopQuantile(0.99), f.formatStopQuantile(1), f.unrequestedCount)
 	for _, label := range []string{
 		stopLabel, pauseLabel, continueLabel, hitLabel, broadcastLabel, medianReportLabel, p90ReportLabel, lastReportLabel, publicationLabel,
+		mergeLabel, getOutsideEpochLabel(pauseLabel), getOutsideEpochLabel(continueLabel), getOutsideEpochLabel(hitLabel),
 		directiveQueueLabel, networkLabel, parkLabel, freezeLabel, reportLabel, eventQueueLabel, logWaitLabel,
 		mergedLabel, hitToMergedLabel, listedLabel, listingLabel, attachLabel, editLabel, resumeLabel, newStopLabel, heldStopLabel,
 	} {
