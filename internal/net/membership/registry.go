@@ -232,7 +232,7 @@ func (r *Registry) ListUnregistered() []*pb.NodeRecord {
 	defer r.mu.RUnlock()
 	var records []*pb.NodeRecord
 	for _, entry := range r.nodes {
-		if entry.session != nil && !wakeup.IsClosed(entry.session.closed) && !entry.announced.Peer.EqualVT(entry.registered.GetPeer()) {
+		if entry.session != nil && !entry.announced.Peer.EqualVT(entry.registered.GetPeer()) && !wakeup.IsClosed(entry.session.closed) {
 			records = append(records, entry.announced)
 		}
 	}
@@ -274,11 +274,13 @@ func (r *Registry) SendFrame(frame *pb.ControllerFrame, nodes ...ids.Node) {
 func (r *Registry) SendControlFrame(frame *pb.ControllerFrame, nodes []ids.Node, recordSend func(nodeIndex int)) {
 	r.pacer.recordFrame(frame.Build, time.Now())
 	links := make([]messageSender, len(nodes))
+	r.mu.RLock()
 	for index, node := range nodes {
-		if link := r.findLink(node, transport.LaneControl); link != nil {
+		if link := r.findLinkLocked(node, transport.LaneControl); link != nil {
 			links[index] = link
 		}
 	}
+	r.mu.RUnlock()
 	isUrgent := frame.GetDirective().GetMode() != pb.Mode_MODE_RUN
 	id := directiveID{frame.Build, frame.Term, frame.GetDirective().GetSequence()}
 	r.pacer.directives.sendBroadcast(&broadcast{frame: encodeBuildFrame(frame), id: id, isUrgent: isUrgent, recordSend: recordSend}, links)
@@ -301,6 +303,10 @@ func (r *Registry) PingNode(node ids.Node, lane transport.Lane) {
 func (r *Registry) findLink(node ids.Node, lane transport.Lane) *transport.Link {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
+	return r.findLinkLocked(node, lane)
+}
+
+func (r *Registry) findLinkLocked(node ids.Node, lane transport.Lane) *transport.Link {
 	switch entry := r.nodes[node]; {
 	case entry == nil || entry.session == nil || entry.session.bulk == nil:
 		return nil

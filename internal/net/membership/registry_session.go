@@ -213,11 +213,14 @@ func (r *Registry) handleSessionFrame(name ids.Node, session *nodeSession, frame
 		}
 	case *pb.NodeSessionFrame_Heartbeat:
 		r.updateImpairment(name, kind.Heartbeat.GetImpairment())
-		r.mu.Lock()
-		defer r.mu.Unlock()
 		if session.load.Swap(kind.Heartbeat) == nil {
+			r.mu.Lock() // A concurrent ListNodes must not cache a list without the load.
 			r.statuses.Store(nil)
+			r.mu.Unlock()
 		}
+		// A waiting writer would make every broadcast wait for the longest reader.
+		r.mu.RLock()
+		defer r.mu.RUnlock()
 		// An answer carries TCP's acknowledgement, and the answers are spread over time as the nodes'
 		// heartbeats are. A burst to all nodes would delay any stop that met it.
 		answer := r.buildHeartbeatLocked()
