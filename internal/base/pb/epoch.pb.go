@@ -360,9 +360,11 @@ type Directive struct {
 	// when it opened the epoch, from which the node computes the stop's remaining budget.
 	SendTimeNs int64 `protobuf:"fixed64,12,opt,name=send_time_ns,json=sendTimeNs" json:"send_time_ns,omitempty"`
 	// With coalesce: that of the StopRequest.
-	IsFailure     bool `protobuf:"varint,13,opt,name=is_failure,json=isFailure" json:"is_failure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsFailure bool `protobuf:"varint,13,opt,name=is_failure,json=isFailure" json:"is_failure,omitempty"`
+	// MODE_RUN: the node has confirmed a stop, so it cannot run without breakpoints. Only its next report acknowledges them.
+	DefersAcknowledgement bool `protobuf:"varint,14,opt,name=defers_acknowledgement,json=defersAcknowledgement" json:"defers_acknowledgement,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Directive) Reset() {
@@ -475,6 +477,13 @@ func (x *Directive) GetSendTimeNs() int64 {
 func (x *Directive) GetIsFailure() bool {
 	if x != nil {
 		return x.IsFailure
+	}
+	return false
+}
+
+func (x *Directive) GetDefersAcknowledgement() bool {
+	if x != nil {
+		return x.DefersAcknowledgement
 	}
 	return false
 }
@@ -738,7 +747,7 @@ func (x *StepOrigin) GetContinuationCount() uint64 {
 	return 0
 }
 
-// GateStatus answers a probe, and acknowledges each directive that carries breakpoints, unless a node's report does so.
+// GateStatus answers a probe, and acknowledges each directive that carries breakpoints, unless a node's present or next report does so.
 // It acknowledges one to run if the node knows the directive's delay too roughly to set its clock.
 type GateStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2561,7 +2570,7 @@ var File_allstop_v1_epoch_proto protoreflect.FileDescriptor
 const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/epoch.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\x1a\x17allstop/v1/native.proto\"\xd6\x03\n" +
+	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\x1a\x17allstop/v1/native.proto\"\x8d\x04\n" +
 	"\tDirective\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12$\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x10.allstop.v1.ModeR\x04mode\x12\x14\n" +
@@ -2578,7 +2587,8 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\fsend_time_ns\x18\f \x01(\x10R\n" +
 	"sendTimeNs\x12\x1d\n" +
 	"\n" +
-	"is_failure\x18\r \x01(\bR\tisFailureJ\x04\b\t\x10\n" +
+	"is_failure\x18\r \x01(\bR\tisFailure\x125\n" +
+	"\x16defers_acknowledgement\x18\x0e \x01(\bR\x15defersAcknowledgementJ\x04\b\t\x10\n" +
 	"\"C\n" +
 	"\rDeliveryRound\x122\n" +
 	"\aawaited\x18\x01 \x03(\v2\x18.allstop.v1.LinkPositionR\aawaited\"m\n" +

@@ -50,6 +50,16 @@ func (m *Directive) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DefersAcknowledgement {
+		i--
+		if m.DefersAcknowledgement {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.IsFailure {
 		i--
 		if m.IsFailure {
@@ -2072,6 +2082,9 @@ func (m *Directive) SizeVT() (n int) {
 	if m.IsFailure {
 		n += 2
 	}
+	if m.DefersAcknowledgement {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3143,6 +3156,26 @@ func (m *Directive) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFailure = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefersAcknowledgement", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DefersAcknowledgement = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -240,6 +240,9 @@ func TestResumeIsAcknowledgedOnlyIfTheCoordinatorNeedsThat(t *testing.T) {
 		f.delayError = epoch.MaxClockLag / 2
 		f.sendDirective(pb.Mode_MODE_RUN, nil)
 		require.Nil(t, f.lastStatus)
+		deferred := &pb.Directive{Sequence: f.sequence, Mode: pb.Mode_MODE_RUN, Breakpoints: &pb.BreakpointSet{}, DefersAcknowledgement: true}
+		f.gate.ApplyDirective(1, deferred, false, time.Now())
+		require.Nil(t, f.lastStatus)
 		f.gate.ApplyDirective(1, &pb.Directive{Sequence: f.sequence, Mode: pb.Mode_MODE_RUN, Breakpoints: &pb.BreakpointSet{}}, false, time.Now())
 		require.Equal(t, f.sequence, f.lastStatus.GetSequence())
 		f.delayError++

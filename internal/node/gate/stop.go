@@ -121,7 +121,8 @@ func (g *Gate) needsAcknowledgement(directive *pb.Directive) bool {
 	if directive.Mode == pb.Mode_MODE_STOP {
 		return false
 	}
-	return directive.Mode != pb.Mode_MODE_RUN || directive.Breakpoints != nil || g.config.Host.GetDelayError() > epoch.MaxClockLag/2
+	confirmsBreakpoints := directive.Breakpoints != nil && !directive.DefersAcknowledgement
+	return directive.Mode != pb.Mode_MODE_RUN || confirmsBreakpoints || g.config.Host.GetDelayError() > epoch.MaxClockLag/2
 }
 
 // estimateReading returns the present reading of the build clock, which has advanced since a directive to run was sent.

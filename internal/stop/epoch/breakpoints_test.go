@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/base/pb"
+	"allstop/internal/stop/epoch"
 )
 
 func TestReportConfirmsOnlyTheBreakpointsOfItsDirective(t *testing.T) {
@@ -24,7 +25,39 @@ func TestReportConfirmsOnlyTheBreakpointsOfItsDirective(t *testing.T) {
 	f.confirmNodes(0, 1)
 	f.resumeBuild()
 	require.Same(t, changed, f.getDirective(0).Breakpoints)
-	require.False(t, f.AreBreakpointsApplied())
+	f.pauseBuild()
+	require.Same(t, changed, f.getDirective(0).Breakpoints)
+}
+
+func TestOnlyANodeThatHasConfirmedTheStopNeedNotAcknowledgeTheBreakpointsOfItsResume(t *testing.T) {
+	f := newFixture(t, 2)
+	replaceBreakpoints := func(id uint32) {
+		f.ReplaceBreakpoints(&pb.BreakpointSet{Attached: true, Breakpoints: []*pb.Breakpoint{{Id: id}}}, f.now)
+		f.collectEffects()
+	}
+	acknowledgeDirective := func(node int) {
+		require.False(t, f.getDirective(node).DefersAcknowledgement)
+		require.False(t, f.AreBreakpointsApplied())
+		f.HandleGateStatus(getNodeName(node), &pb.GateStatus{Sequence: f.getDirective(node).Sequence}, f.now)
+	}
+	f.pauseBuild()
+	f.confirmNodes(0)
+	f.advanceTime(epoch.StopTimeout)
+	replaceBreakpoints(2)
+	f.resumeBuild()
+	require.True(t, f.getDirective(0).DefersAcknowledgement)
+	acknowledgeDirective(1)
+	require.True(t, f.AreBreakpointsApplied())
+
+	f.HandleSessionStart(getNodeName(0), f.now)
+	f.collectEffects()
+	acknowledgeDirective(0)
+	require.True(t, f.AreBreakpointsApplied())
+
+	replaceBreakpoints(3)
+	acknowledgeDirective(1)
+	acknowledgeDirective(0)
+	require.True(t, f.AreBreakpointsApplied())
 }
 
 func TestNodeGetsALargeSetOfBreakpointsOnlyAfterItHasConfirmedThePreviousOne(t *testing.T) {

@@ -35,6 +35,8 @@ type member struct {
 	// Each directive carries the breakpoints until the node acknowledges one from breakpointSequence on.
 	hasBreakpoints     bool
 	breakpointSequence uint64
+	// isResumedWithBreakpoints is set if the directive that ended the node's confirmed stop carried the present breakpoints.
+	isResumedWithBreakpoints bool
 	// unconfirmedSize is the size of the sets of breakpoints that the node may not have received, and lastSetSequence that of the last one.
 	unconfirmedSize int
 	lastSetSequence uint64
@@ -58,7 +60,9 @@ func (m *member) isAlive() bool { return m.health == pb.NodeHealth_NODE_HEALTH_A
 
 func (m *member) mayRun() bool { return m.mode == pb.Mode_MODE_RUN || m.mode == pb.Mode_MODE_STEP }
 
-func (m *member) invalidateBreakpoints() { m.hasBreakpoints, m.breakpointSequence = false, 0 }
+func (m *member) invalidateBreakpoints() {
+	m.hasBreakpoints, m.isResumedWithBreakpoints, m.breakpointSequence = false, false, 0
+}
 
 // getSilentState returns the state of the threads of a member that has no report.
 func (m *member) getSilentState() pb.ThreadState {
@@ -230,9 +234,9 @@ func (c *Coordinator) selectMembers(isSelected func(*member) bool) []*member {
 
 // directiveVariant holds what can differ between the directives of one sequence.
 type directiveVariant struct {
-	mode             pb.Mode
-	consumedHitID    uint64
-	needsBreakpoints bool
+	mode                                    pb.Mode
+	consumedHitID                           uint64
+	needsBreakpoints, defersAcknowledgement bool
 }
 
 // directMembers sends each of members its absolute state, under a new sequence. Equal directives form one Broadcast.
@@ -242,13 +246,16 @@ func (c *Coordinator) directMembers(members []*member, now time.Time) {
 	}
 	broadcastIndexes := map[directiveVariant]int{}
 	for _, m := range members {
-		variant := directiveVariant{c.chooseMode(m), c.consumedHits[m.nodeIncarnation], !m.hasBreakpoints}
+		variant := directiveVariant{mode: c.chooseMode(m), consumedHitID: c.consumedHits[m.nodeIncarnation], needsBreakpoints: !m.hasBreakpoints}
 		if variant.mode == pb.Mode_MODE_UNSPECIFIED {
 			continue
 		}
 		if variant.mode == pb.Mode_MODE_STOP && m.mayRun() {
 			// The directive that let the node run has consumed its hits, so all running nodes get the same one to stop.
 			variant.consumedHitID = 0
+		}
+		if variant.mode == pb.Mode_MODE_RUN && variant.needsBreakpoints && c.mayDeferAcknowledgement(m) {
+			variant.defersAcknowledgement, m.isResumedWithBreakpoints = true, true
 		}
 		if variant.mode != m.mode {
 			m.mode, m.modeSequence, m.report, m.awaited = variant.mode, c.sequence, nil, false
@@ -278,7 +285,7 @@ func (c *Coordinator) newDirective(variant directiveVariant, now time.Time) *pb.
 		directive.Step = c.step.request
 	}
 	if variant.needsBreakpoints {
-		directive.Breakpoints = c.breakpoints
+		directive.Breakpoints, directive.DefersAcknowledgement = c.breakpoints, variant.defersAcknowledgement
 	}
 	sendTimeNs := int64(now.Sub(c.config.TimestampOrigin))
 	if variant.mode == pb.Mode_MODE_RUN {
