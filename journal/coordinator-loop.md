@@ -78,3 +78,14 @@ had another 3,323. About 1,200 of those are new features in packages of their ow
 
 A node missed a stop, and its threads printed a line and ended. The coordinator saw a finished build and ended it, which released the held line, so the log changed during the stop.
 A build with held lines now waits for the resume before it ends.
+
+## Readers no longer wait for the loop
+
+A bulk link carries the frames of all builds, so a reader that waited for one busy loop also held the log lines of the others, and their reports wait for those lines. The deadline of a stop could also overtake lines in the bulk queue.
+
+The bulk queue now holds 1,024 events, like the control queue. A control event takes the queued events of its node along, which keeps each node's order. While an epoch collects reports, log lines are control events.
+Tests show both orders. No gain was measured: the builds of `bench pool` print almost nothing, and [their reports never waited for lines](report-timing.md).
+
+Publishing a complete stop without its lines was rejected, because a complete stop promises them. Lines cannot travel in the report either, since one that is not committed may never enter the log.
+
+Heartbeats took the registry's write lock, 1,200 times a second for 480 nodes, and a broadcast took its read lock once for each node. Both now take the read lock once. A broadcast took 1.1 / 12.6 ms (p50 / p99) before that; the change was not timed by itself.
