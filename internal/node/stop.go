@@ -31,6 +31,9 @@ func (b *build) AcceptDirective(directive *pb.Directive, consumed []*pb.Hit) {
 		b.configureProgram()
 		b.setNativeBreakpoints()
 	}
+	if directive.Mode == pb.Mode_MODE_STOP {
+		b.expediteLogLines()
+	}
 	b.applyNativeStep()
 	b.heldHits.ReleaseHits(consumed)
 	for _, hit := range consumed {
@@ -149,6 +152,13 @@ func (b *build) ExpediteCommits() {
 	b.shards.mesh.SuspendThrottles()
 	for host := range b.shards.iterateRunningHosts {
 		host.writer.ExpediteFlush()
+	}
+}
+
+// expediteLogLines precedes a report, which counts only once the coordinator has the log lines before it.
+func (b *build) expediteLogLines() {
+	if slices.ContainsFunc(b.shards.hosts, func(host *shardHost) bool { return host.isRunning && host.shard.HasUncommittedLines() }) {
+		b.ExpediteCommits()
 	}
 }
 

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 )
@@ -24,6 +26,11 @@ func (s *Shard) NewReport() *pb.ShardReport {
 		}
 	}
 	return report
+}
+
+// HasUncommittedLines reports whether a log line waits for its commit before it goes to the coordinator.
+func (s *Shard) HasUncommittedLines() bool {
+	return slices.ContainsFunc(s.pendingEvents, func(pending pendingEvent) bool { return len(pending.events.Lines) > 0 })
 }
 
 // messageLocation is a mailbox if linkSequence is 0, and otherwise an envelope.
