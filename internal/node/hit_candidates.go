@@ -19,14 +19,14 @@ func (b *build) HasHitCandidates() bool {
 	return false
 }
 
-// CancelUnrelatedTurns implements gate.Host. A thread with a permit finishes its turn, since it may have taken a message
+// CancelUnrelatedTurns implements gate.Host. A running thread finishes its turn, since it may have taken a message
 // that it is about to pass on. The message of any other is still in its mailbox, where a delivery round finds it.
 func (b *build) CancelUnrelatedTurns() {
 	if b.scheduler.CountFreshTasks() == 0 && !b.HasConcurrentPasses() {
 		return
 	}
 	for _, t := range b.threads {
-		if (t.task.IsFresh() || t.isPassConcurrent) && !t.task.HasPermit() && !t.isHitCandidate() {
+		if (t.task.IsFresh() || t.isPassConcurrent) && (!t.task.HasPermit() || t.task.IsWaitingToRun()) && !t.isHitCandidate() {
 			t.task.SetFresh(false)
 			t.setPassConcurrent(false)
 		}

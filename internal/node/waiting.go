@@ -85,6 +85,21 @@ func (t *thread) enterSafePoint(next scheduler.Status) {
 	t.build.gate.AdvanceStop()
 }
 
+// ParkWaitingThreads implements gate.Host. It does for each such thread what waitUntil would do at a closed gate.
+// On a saturated node, the report would otherwise wait until each of their goroutines has been scheduled.
+func (b *build) ParkWaitingThreads() {
+	for _, t := range b.threads {
+		if b.scheduler.CountForegroundTasks() == 0 {
+			return
+		}
+		if t.task.IsWaitingToRun() && t.hit == nil && !t.mayRun() && !t.isInterrupted() && !t.catchUp.isDiscarded && t.hasReasonToRun() {
+			t.waker, t.turn.hasYielded = waker{}, false
+			t.task.DeferWakeup()
+			t.task.EnterSafePoint(scheduler.Parked)
+		}
+	}
+}
+
 func (t *thread) setBlocked(blocked bool) {
 	t.host.addBlockedCount(toCount(blocked) - toCount(t.isBlocked))
 	t.isBlocked = blocked
@@ -135,7 +150,7 @@ func (t *thread) waitUntil(activity pb.Activity, awaited condition) error {
 			t.interruptExecution()
 			return errInterrupted
 		case !t.task.HasPermit():
-			t.task.AcquirePermit()
+			t.task.AcquirePermitAtSafePoint()
 		case t.storedState == stateCatchingUp:
 			return nil
 		case t.host.isCongested():

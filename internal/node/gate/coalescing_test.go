@@ -15,6 +15,7 @@ import (
 func (f *fixture) HostsShard(id ids.Shard) bool { return id == 0 }
 func (f *fixture) HasHitCandidates() bool       { return !f.lacksHitCandidates }
 func (f *fixture) CancelUnrelatedTurns()        { f.turnCancellationCount++ }
+func (*fixture) ParkWaitingThreads()            {}
 func (*fixture) ExpediteCommits()               {}
 
 func (f *fixture) TrackUnreleasedEnvelopes() func() bool {

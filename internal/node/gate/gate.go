@@ -63,6 +63,8 @@ type Host interface {
 	HasHitCandidates() bool
 	// CancelUnrelatedTurns ends the turns that threads have yet to begin, unless those threads may add a hit.
 	CancelUnrelatedTurns()
+	// ParkWaitingThreads parks the threads that have been woken, or wait for a permit, and that the closed gate would stop at once.
+	ParkWaitingThreads()
 	// TrackUnreleasedEnvelopes returns a function that reports whether an envelope from before this call waits for the commit of its event log.
 	TrackUnreleasedEnvelopes() (isAnyUnreleased func() bool)
 	// IsEnvelopePending reports whether the receiving shard of position runs on this node, and has yet to accept that envelope.
@@ -163,7 +165,9 @@ func (g *Gate) setPhase(next Phase) {
 	} else if next != Coalescing {
 		g.config.Clock.StopClock()
 	}
-	g.config.Host.ApplyPhase(next)
+	if g.config.Host.ApplyPhase(next); next == Closed {
+		g.config.Host.ParkWaitingThreads()
+	}
 	if next == Stepping && g.config.Participant.GetStep().GetNative() != nil && g.cancelFreeze != nil {
 		g.cancelFreeze()
 		g.isFrozen, g.hasSteppingCommand = false, true

@@ -117,12 +117,14 @@ type Task struct {
 
 	status Status
 	// wakeup is nil until the goroutine exists.
-	wakeup                     chan struct{}
+	wakeup                     wakeup.Signal
 	isFresh, hasPermit         bool
 	isBackground               bool
 	isStartPending, isStarting bool
-	lastList                   *WaitList
-	grant                      permitGrant
+	// isWaiting is set while the goroutine is in AwaitWakeup or AcquirePermitAtSafePoint.
+	isWaiting bool
+	lastList  *WaitList
+	grant     permitGrant
 	// reservation is nil unless the task holds or waits for one.
 	reservation *reservation
 }
@@ -148,10 +150,11 @@ func (t *Task) HasPermit() bool { return t.hasPermit }
 func (t *Task) WakeGoroutine(isFresh bool) {
 	t.LeaveSafePoint(isFresh)
 	if t.HasStarted() {
-		t.wakeup <- struct{}{}
+		// The channel still has an element if the goroutine has not run since its previous wakeup.
+		t.wakeup.NotifyReceiver()
 		return
 	}
-	t.wakeup, t.isStarting = make(chan struct{}, 1), true
+	t.wakeup, t.isStarting = wakeup.NewSignal(), true
 	t.scheduler.startingCount++
 	go func() {
 		growStack(0)
@@ -196,9 +199,26 @@ func (t *Task) DeferWakeup() { t.scheduler.deferred.AddTask(t) }
 
 // AwaitWakeup blocks the goroutine of a task that has entered Parked, without the lock.
 func (t *Task) AwaitWakeup() {
-	t.scheduler.lock.Unlock()
-	<-t.wakeup
-	t.scheduler.lock.Lock()
+	for t.isWaiting = true; t.status == Parked; {
+		t.scheduler.lock.Unlock()
+		<-t.wakeup
+		t.scheduler.lock.Lock()
+	}
+	t.isWaiting = false
+}
+
+// IsWaitingToRun reports whether an active task has not left its safe point yet, because it waits for a processor or a permit.
+// Any goroutine may then call EnterSafePoint(Parked) for it, so that a stop need not wait until it is scheduled.
+func (t *Task) IsWaitingToRun() bool { return t.status == Active && t.isWaiting }
+
+// AcquirePermitAtSafePoint is AcquirePermit during which IsWaitingToRun is true. If the task is parked meanwhile,
+// it returns after the next wakeup, without a permit.
+func (t *Task) AcquirePermitAtSafePoint() {
+	t.isWaiting = true
+	if t.AcquirePermit(); t.status == Parked {
+		t.ReleasePermit()
+	}
+	t.AwaitWakeup()
 }
 
 // LeaveSafePoint makes the task active.

@@ -80,3 +80,52 @@ func TestBurstOfTasksStartsFewGoroutinesAtATime(t *testing.T) {
 	tasks[1].EnterSafePoint(Parked)
 	require.True(t, second.HasStarted())
 }
+
+func TestTaskThatWaitsToRunIsParkedWithoutRunning(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var mu sync.Mutex
+		runLocked := func(function func()) {
+			mu.Lock()
+			function()
+			mu.Unlock()
+			synctest.Wait()
+		}
+		pool, runCount := NewPool(1), 0
+		s := New(&mu, pool, 0)
+		s.SetStopProgress(false, false)
+		var task *Task
+		task = s.NewTask(func() {
+			mu.Lock()
+			defer mu.Unlock()
+			task.AcquirePermitAtSafePoint()
+			runCount++
+			task.EnterSafePoint(Parked)
+			task.AwaitWakeup()
+			runCount++
+		}, nil)
+		parkTask := func() {
+			require.True(t, task.IsWaitingToRun())
+			task.EnterSafePoint(Parked)
+			require.Zero(t, s.CountForegroundTasks())
+		}
+
+		otherGrant := pool.tryAcquirePermit()
+		runLocked(func() { task.WakeGoroutine(true) })
+		runLocked(parkTask)
+		runLocked(func() { pool.releasePermit(otherGrant, false) })
+		require.Zero(t, runCount)
+		require.NotZero(t, pool.tryAcquirePermit(), "the parked task has kept its permit")
+
+		runLocked(func() { task.WakeGoroutine(true) })
+		require.Equal(t, 1, runCount)
+		runLocked(func() {
+			for range 3 {
+				task.WakeGoroutine(true)
+				parkTask()
+			}
+		})
+		require.Equal(t, 1, runCount)
+		runLocked(func() { task.WakeGoroutine(true) })
+		require.Equal(t, 2, runCount)
+	})
+}

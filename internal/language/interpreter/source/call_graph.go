@@ -1,12 +1,18 @@
 package source
 
-import "go.starlark.net/syntax"
+import (
+	"slices"
 
-// anyCaller is the caller of a function that is used as a value or by top-level code. Any thread may call such a function.
-const anyCaller = ""
+	"go.starlark.net/syntax"
+)
+
+// anyValue stands for a callee that is known only at run time. It calls each function that is used as a value or by top-level code.
+// Each variable, parameter and field calls it in turn.
+const anyValue = ""
 
 // callGraph maps a name to the names of the top-level functions that call it. It ignores files and scopes, and
-// counts a nested function as part of the one around it. It may therefore have extra edges, but lacks none.
+// counts a nested function as part of the one around it. It therefore has extra edges. It lacks only the calls of a field
+// whose name is computed, as in struct(**fields), for which a hit can fall into the next stop.
 type callGraph map[string]map[string]bool
 
 func (g callGraph) addEdge(caller, callee string) {
@@ -28,14 +34,17 @@ func (g callGraph) addCalls(caller string, root syntax.Node) {
 			}
 			return false
 		case *syntax.DefStmt:
-			if caller == anyCaller {
+			if caller == anyValue {
 				g.addCalls(node.Name.Name, node)
 				return false
 			}
 			classified[node.Name] = true
 		case *syntax.CallExpr:
-			callee, isNamed := node.Fn.(*syntax.Ident)
-			if !isNamed {
+			callee := findCalleeName(node)
+			if callee == nil || mayCallArgument(callee.Name, node.Args) {
+				g.addEdge(caller, anyValue)
+			}
+			if callee == nil {
 				break
 			}
 			classified[callee] = true
@@ -47,10 +56,29 @@ func (g callGraph) addCalls(caller string, root syntax.Node) {
 			}
 		case *syntax.Ident:
 			if !classified[node] {
-				g.addEdge(anyCaller, node.Name)
+				g.addEdge(anyValue, node.Name)
+				g.addEdge(node.Name, anyValue)
 			}
 		}
 		return true
+	})
+}
+
+// findCalleeName returns the name of the function, field or method that call calls, or nil.
+func findCalleeName(call *syntax.CallExpr) *syntax.Ident {
+	if field, isField := call.Fn.(*syntax.DotExpr); isField {
+		return field.Name
+	}
+	name, _ := call.Fn.(*syntax.Ident)
+	return name
+}
+
+// mayCallArgument reports whether calleeName is a builtin that may get a key function in arguments.
+func mayCallArgument(calleeName string, arguments []syntax.Expr) bool {
+	return calleeName == "sorted" && len(arguments) > 1 || (calleeName == "min" || calleeName == "max") && slices.ContainsFunc(arguments, func(argument syntax.Expr) bool {
+		keyword, isBinary := argument.(*syntax.BinaryExpr)
+		expansion, isUnary := argument.(*syntax.UnaryExpr)
+		return isBinary && keyword.Op == syntax.EQ || isUnary && expansion.Op == syntax.STARSTAR
 	})
 }
 
@@ -65,7 +93,7 @@ func findEntryArgument(calleeName string, arguments []syntax.Expr) (entry *synta
 // FindReachingEntries returns, for each index of Functions, whether a thread with that entry function may reach
 // one of sites, or call one of builtinNames.
 func (x *Index) FindReachingEntries(sites []int, builtinNames ...string) []bool {
-	pendingNames := append([]string(nil), builtinNames...)
+	pendingNames := slices.Clone(builtinNames)
 	for _, index := range sites {
 		site := x.Sites[index]
 		for _, function := range x.Functions {
@@ -85,7 +113,7 @@ func (x *Index) FindReachingEntries(sites []int, builtinNames ...string) []bool 
 	}
 	entries := make([]bool, len(x.Functions))
 	for index, function := range x.Functions {
-		entries[index] = isReaching[anyCaller] || isReaching[function.Name]
+		entries[index] = isReaching[function.Name] || !function.isDef && isReaching[anyValue]
 	}
 	return entries
 }

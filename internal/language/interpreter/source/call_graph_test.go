@@ -12,15 +12,17 @@ func TestEntriesThatReachABreakpoint(t *testing.T) {
 	const library = "def target():\n    pass\n"
 	const header = "load(\"library.star\", alias = \"target\")\ndef unrelated():\n    len([])\n"
 	for text, expected := range map[string][]string{
-		"def main():\n    spawn_thread(alias)":                                  {"target"},
-		"def main():\n    continue_as(alias)":                                   {"target", "main"},
-		"def helper():\n    alias()\n    helper()\ndef main():\n    helper()":   {"target", "helper", "main"},
-		"def main():\n    def nested():\n        alias()\n    nested()":         {"target", "main"},
-		"def main():\n    breakpoint()":                                         {"target", "main"},
-		"def main():\n    spawn_thread(unrelated, alias)":                       {"target", "unrelated", "main"},
-		"table = [lambda: alias()]\ndef main():\n    pass":                      {"target", "unrelated", "main"},
-		"def make():\n    return lambda: alias()\nvalue = make()":               {"target", "unrelated", "make"},
-		"def main():\n    send_message(get_current_thread(), {\"key\": alias})": {"target", "unrelated", "main"},
+		"def main():\n    spawn_thread(alias)":                                                      {"target"},
+		"def main():\n    continue_as(alias)":                                                       {"target", "main"},
+		"def helper():\n    alias()\n    helper()\ndef main():\n    helper()":                       {"target", "helper", "main"},
+		"def main():\n    def nested():\n        alias()\n    nested()":                             {"target", "main"},
+		"def main():\n    breakpoint()":                                                             {"target", "main"},
+		"def run(callee):\n    callee()\ndef main():\n    spawn_thread(run, alias)":                 {"target", "run"},
+		"table = [lambda: alias()]\ndef main():\n    table[0]()":                                    {"target", "main"},
+		"def make():\n    return lambda: alias()\nvalue = make()\ndef main():\n    value()":         {"target", "make", "main"},
+		"def make():\n    return struct(field = alias)\ndef main():\n    receive_message().field()": {"target", "main"},
+		"def make():\n    return alias\ndef main():\n    max([], key = receive_message())":          {"target", "main"},
+		"def make():\n    return alias\ndef main():\n    [].append(max(1, 2))":                      {"target"},
 	} {
 		index, err := NewIndex([]*pb.Module{{Path: "library.star", Source: []byte(library)}, {Path: "main.star", Source: []byte(header + text + "\n")}})
 		require.NoError(t, err)

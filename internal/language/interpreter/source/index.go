@@ -79,7 +79,7 @@ func NewIndex(modules []*pb.Module) (*Index, error) {
 			return nil, err
 		}
 		index.Files[file.Path] = file
-		index.callers.addCalls(anyCaller, file)
+		index.callers.addCalls(anyValue, file)
 		index.addFile(file)
 	}
 	return index, nil
