@@ -41,6 +41,8 @@ const (
 type coalescing struct {
 	// openTime is when the stop's budget began, on this node's clock. closingTime is zero until Closing.
 	openTime, windowEnd, closingTime time.Time
+	// reportDelay is the expected delay of the report, by which the deadline precedes the middle of the budget.
+	reportDelay time.Duration
 	// isForFailure is set if a hit of the stop is a failure.
 	isForFailure bool
 	// isWindowExtended is set once windowEnd includes the wait for sleeps that are due on the build clock, but lack running time.
@@ -74,21 +76,22 @@ func (g *Gate) beginCoalescing(hitClockNs int64) {
 	g.setPhase(Coalescing)
 }
 
-// adoptBudget counts the budget from the opening of the epoch, less the round trip of the link. A node that learns of
-// the stop after the end of that budget can no longer make it complete, so it gives its threads a whole budget for the next revision.
+// adoptBudget counts the budget from the opening of the epoch, less the round trip of the link, and expects the report to be as late as directive.
+// A node that learns of the stop after the end of that budget can no longer make it complete, so it gives its threads a whole budget for the next revision.
 func (g *Gate) adoptBudget(directive *pb.Directive) {
-	usedBudget := g.config.Host.EstimateDelay(directive)
+	delay := g.config.Host.EstimateDelay(directive)
+	usedBudget := delay
 	if roundTrip := g.config.Host.GetDelayError(); roundTrip < epoch.StopTimeout {
 		usedBudget += roundTrip
 	}
 	if usedBudget < epoch.StopTimeout {
-		g.coalescing.openTime = time.Now().Add(-usedBudget)
+		g.coalescing.openTime, g.coalescing.reportDelay = time.Now().Add(-usedBudget), delay
 	}
 }
 
 // getDeadline returns the time at which the present phase ends, whatever it still waits for.
 func (c *coalescing) getDeadline() time.Time {
-	deadline := c.openTime.Add(coalescingTimeout)
+	deadline := c.openTime.Add(coalescingTimeout - c.reportDelay)
 	if c.closingTime.IsZero() {
 		return deadline
 	}

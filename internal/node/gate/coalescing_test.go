@@ -186,7 +186,7 @@ func TestRepeatedDirectiveDoesNotCancelTheMarker(t *testing.T) {
 }
 
 func TestDelayOfTheDirectiveCountsAgainstCoalescing(t *testing.T) {
-	const delay, roundTrip = 100 * time.Millisecond, 3 * time.Millisecond
+	const delay, roundTrip = 40 * time.Millisecond, 3 * time.Millisecond
 	for name, directive := range map[string]*pb.Directive{
 		"marker":         {Coalesce: true, WakerShard: new(uint32(1))},
 		"delivery round": {DeliveryRound: &pb.DeliveryRound{Awaited: []*pb.LinkPosition{{FromShard: 1, LinkSequence: 1}}}},
@@ -199,7 +199,7 @@ func TestDelayOfTheDirectiveCountsAgainstCoalescing(t *testing.T) {
 				f.directiveDelay, f.delayError, f.isEnvelopePending = delay, roundTrip, true
 				directive.Sequence, directive.Mode = f.sequence+1, pb.Mode_MODE_STOP
 				f.gate.ApplyDirective(1, directive, false, time.Now())
-				f.requirePhaseAfter(t, epoch.StopTimeout/2-delay-roundTrip, Closed)
+				f.requirePhaseAfter(t, epoch.StopTimeout/2-2*delay-roundTrip, Closed)
 				f.requireLimit(t, pb.CoalescingLimit_COALESCING_LIMIT_TIME)
 			})
 		})

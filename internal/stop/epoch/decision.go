@@ -37,6 +37,11 @@ const (
 	// minRoundBudget is the remaining budget above which a stop runs any round. A round discards reports, so it must end in time.
 	// With half of the budget, it may take as long as all reports and rounds before it together.
 	minRoundBudget = StopTimeout - CoalescingTimeout
+	// roundTransitPercent is the budget that a round needs, relative to the transit time of its slowest node.
+	// It has two round trips: that of the directive and the report, and that of the commit of a hit.
+	roundTransitPercent = 250
+	// MinLimitedStopDuration is the shortest time from the opening of an epoch after which a slow link can end coalescing or prevent a round.
+	MinLimitedStopDuration = CoalescingTimeout / 2
 )
 
 // waitFacts holds what a stop lacks before its reports are worth merging, each with the time at which it stops waiting for that.
@@ -69,7 +74,9 @@ type cutFacts struct {
 	// hitCountBeforeRound is the number of hits before the last of roundCount delivery rounds.
 	hitCount, hitCountBeforeRound, roundCount int
 	// hasPendingWakeups is a function because it scans all messages in flight. Its argument is that of ListPendingWakeups.
-	hasPendingWakeups            func(isSpeculative bool) bool
+	hasPendingWakeups func(isSpeculative bool) bool
+	// getRoundTransit returns the longest transit time, in this stop, of the nodes of those wakeups.
+	getRoundTransit              func(isSpeculative bool) time.Duration
 	isEpochReserved              bool
 	budgetEnd, requesterDeadline time.Time
 }
@@ -81,7 +88,7 @@ func chooseOutcome(f cutFacts, now time.Time) (state stopState, deadline time.Ti
 		return abandoning, time.Time{}
 	case !f.hasCause && now.Before(f.requesterDeadline):
 		return awaitingCause, f.requesterDeadline
-	case f.hasRoundBudget(now) && f.needsRound(now):
+	case f.needsRound(now) && f.hasRoundBudget(now):
 		return delivering, time.Time{}
 	case !f.isEpochReserved:
 		return awaitingReservation, time.Time{}
@@ -94,7 +101,9 @@ func (f cutFacts) hasSpareBudget(now time.Time) bool {
 	return f.hitCount > 1 && f.budgetEnd.Sub(now) > minSpareBudget
 }
 
-func (f cutFacts) hasRoundBudget(now time.Time) bool { return f.budgetEnd.Sub(now) > minRoundBudget }
+func (f cutFacts) hasRoundBudget(now time.Time) bool {
+	return f.budgetEnd.Sub(now) > max(minRoundBudget, f.getRoundTransit(f.hasSpareBudget(now))*roundTransitPercent/100)
+}
 
 // needsRound is true while wakeups are pending and rounds add hits. Other rounds need spare budget.
 func (f cutFacts) needsRound(now time.Time) bool {

@@ -28,6 +28,7 @@ func TestOutcomeOfAMergedCut(t *testing.T) {
 	}{
 		"a pending wakeup":      {func(*cutFacts) {}, delivering},
 		"no budget":             {func(f *cutFacts) { f.budgetEnd = now.Add(minRoundBudget) }, publishing},
+		"a slow node":           {func(f *cutFacts) { f.getRoundTransit = func(bool) time.Duration { return 100 * time.Millisecond } }, publishing},
 		"no new hit":            {func(f *cutFacts) { f.hitCountBeforeRound = 1 }, publishing},
 		"no reservation":        {func(f *cutFacts) { f.mayDeliver, f.isEpochReserved = false, false }, awaitingReservation},
 		"only stale hits":       {func(f *cutFacts) { f.hasCause = false }, abandoning},
@@ -36,7 +37,7 @@ func TestOutcomeOfAMergedCut(t *testing.T) {
 	} {
 		facts := cutFacts{
 			hasCause: true, mayDeliver: true, hitCount: 1, hasPendingWakeups: func(bool) bool { return true }, isEpochReserved: true,
-			budgetEnd: now.Add(StopTimeout), requesterDeadline: now.Add(RequesterTimeout),
+			getRoundTransit: func(bool) time.Duration { return 0 }, budgetEnd: now.Add(StopTimeout), requesterDeadline: now.Add(RequesterTimeout),
 		}
 		test.changeFacts(&facts)
 		state, _ := chooseOutcome(facts, now)

@@ -11,6 +11,31 @@ import (
 // would lead to another hit, the coordinator does not publish the cut: the nodes of its sender and its receiver run a
 // delivery round and report again. The other nodes stay closed, so their reports remain part of a consistent cut, as in a step.
 
+// cachePendingWakeups returns r.ListPendingWakeups, which then scans the messages in flight once for each argument.
+func cachePendingWakeups(r *revision) func(isSpeculative bool) []*pb.LinkPosition {
+	cache := map[bool][]*pb.LinkPosition{}
+	return func(isSpeculative bool) []*pb.LinkPosition {
+		if _, found := cache[isSpeculative]; !found {
+			cache[isSpeculative] = r.ListPendingWakeups(isSpeculative)
+		}
+		return cache[isSpeculative]
+	}
+}
+
+// findLongestTransit returns the longest transit time of the first reports of the nodes that a round for wakeups would direct.
+func (c *Coordinator) findLongestTransit(wakeups []*pb.LinkPosition) (longest time.Duration) {
+	isDirected := map[*member]bool{}
+	for _, position := range wakeups {
+		isDirected[c.findOwner(ids.Shard(position.FromShard))], isDirected[c.findOwner(ids.Shard(position.ToShard))] = true, true
+	}
+	for _, t := range c.stop.transits {
+		if isDirected[t.member] {
+			longest = max(longest, t.duration)
+		}
+	}
+	return longest
+}
+
 // beginDeliveryRound directs the nodes of wakeups, which are pending in a cut with hitCount hits.
 func (c *Coordinator) beginDeliveryRound(wakeups []*pb.LinkPosition, hitCount int, now time.Time) {
 	s := c.stop

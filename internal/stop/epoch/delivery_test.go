@@ -1,6 +1,7 @@
 package epoch_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -30,7 +31,7 @@ func (f *fixture) newReceiverReport(function uint32) *pb.Report {
 func stopWithMessageInFlight(t *testing.T, receiverFunction uint32) *fixture {
 	f := newFixture(t, 3)
 	f.requestStop(0)
-	f.advanceTime(epoch.CoalescingTimeout - 1)
+	f.advanceTime(epoch.MinLimitedStopDuration - 1)
 	f.confirmNodes(2)
 	f.sendReport(0, f.newSenderReport())
 	f.sendReport(1, f.newReceiverReport(receiverFunction))
@@ -41,7 +42,7 @@ func TestDeliveryRoundAddsTheHitOfAMessageInFlight(t *testing.T) {
 	f := stopWithMessageInFlight(t, 0)
 	require.Equal(t, []ids.Node{"node-0", "node-1"}, f.directedNodes)
 	require.Len(t, f.getDirective(1).DeliveryRound.Awaited, 1)
-	f.advanceTime(epoch.StopTimeout - epoch.CoalescingTimeout)
+	f.advanceTime(epoch.StopTimeout - epoch.MinLimitedStopDuration)
 	f.sendReport(0, f.newSenderReport())
 	stale := f.newReceiverReport(0)
 	stale.Sequence--
@@ -66,7 +67,7 @@ func TestDeliveryRoundWithoutANewHitIsTheLast(t *testing.T) {
 func TestNodeThatFallsSilentInADeliveryRoundDoesNotDelayTheStop(t *testing.T) {
 	f := stopWithMessageInFlight(t, 0)
 	f.sendReport(0, f.newSenderReport())
-	f.advanceTime(epoch.StopTimeout - epoch.CoalescingTimeout + 1)
+	f.advanceTime(epoch.StopTimeout - epoch.MinLimitedStopDuration + 1)
 	f.requireStop(1, 1, "s?s")
 }
 
@@ -121,7 +122,28 @@ func TestEveryDeliveryRoundEndsWithinTheBudget(t *testing.T) {
 	for duration := time.Millisecond; duration < epoch.StopTimeout; duration += time.Millisecond {
 		roundCount := time.Duration(countDeliveryRounds(t, 0, duration, func(round uint32) uint32 { return round + 1 }))
 		require.Less(t, (roundCount+1)*duration, epoch.StopTimeout, "rounds of %v", duration)
-		require.GreaterOrEqual(t, (roundCount+1)*duration, epoch.CoalescingTimeout, "rounds of %v", duration)
+		if duration <= epoch.StopTimeout/5 {
+			require.GreaterOrEqual(t, (roundCount+1)*duration, epoch.CoalescingTimeout, "rounds of %v", duration)
+		}
+		require.GreaterOrEqual(t, (roundCount+1)*duration, epoch.MinLimitedStopDuration, "rounds of %v", duration)
+	}
+}
+
+func TestOnlyItsOwnSlowNodesPreventADeliveryRound(t *testing.T) {
+	for _, isReceiverSlow := range []bool{false, true} {
+		f := newFixture(t, 3)
+		f.requestStop(0)
+		f.sendReport(0, f.newSenderReport())
+		reporters := []func(){func() { f.sendReport(1, f.newReceiverReport(0)) }, func() { f.confirmNodes(2) }}
+		if isReceiverSlow {
+			slices.Reverse(reporters)
+		}
+		reporters[0]()
+		f.advanceTime(100 * time.Millisecond)
+		reporters[1]()
+		if require.Equal(t, isReceiverSlow, f.IsStopped()); isReceiverSlow {
+			require.Equal(t, pb.CoalescingLimit_COALESCING_LIMIT_TIME, f.requireStop(1, 1, "sss").Timing.CoalescingLimit)
+		}
 	}
 }
 

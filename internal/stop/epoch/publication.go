@@ -33,7 +33,8 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 		c.emitNotice("The thread main has no node yet. It will not start before the resume.")
 	}
 	r := c.buildFirstRevision()
-	facts := c.describeCut(r)
+	listWakeups := cachePendingWakeups(r)
+	facts := c.describeCut(r, listWakeups)
 	switch s.state, s.stateDeadline = chooseOutcome(facts, now); s.state {
 	case abandoning:
 		if facts.hasStepEndedBuild {
@@ -42,9 +43,9 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 		}
 		c.abandonStop(r, now)
 	case delivering:
-		c.beginDeliveryRound(r.ListPendingWakeups(facts.hasSpareBudget(now)), facts.hitCount, now)
+		c.beginDeliveryRound(listWakeups(facts.hasSpareBudget(now)), facts.hitCount, now)
 	case publishing:
-		if !now.Before(s.budgetEnd) || !facts.hasRoundBudget(now) && facts.needsRound(now) {
+		if !now.Before(s.budgetEnd) || facts.needsRound(now) {
 			s.recordLimit(pb.CoalescingLimit_COALESCING_LIMIT_TIME)
 		}
 		c.publishFirstRevision(r, facts.hasCause, now)
@@ -52,7 +53,7 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 	}
 }
 
-func (c *Coordinator) describeCut(r *revision) cutFacts {
+func (c *Coordinator) describeCut(r *revision, listWakeups func(isSpeculative bool) []*pb.LinkPosition) cutFacts {
 	s := c.stop
 	return cutFacts{
 		hasStepEndedBuild:   c.step != nil && !s.required && !s.inherited && r.HasLastThreadEnded(),
@@ -62,7 +63,8 @@ func (c *Coordinator) describeCut(r *revision) cutFacts {
 		hitCount:            len(r.Snapshot.Hits),
 		hitCountBeforeRound: s.deliveryHitCount,
 		roundCount:          s.deliveryRoundCount,
-		hasPendingWakeups:   func(isSpeculative bool) bool { return len(r.ListPendingWakeups(isSpeculative)) > 0 },
+		hasPendingWakeups:   func(isSpeculative bool) bool { return len(listWakeups(isSpeculative)) > 0 },
+		getRoundTransit:     func(isSpeculative bool) time.Duration { return c.findLongestTransit(listWakeups(isSpeculative)) },
 		isEpochReserved:     s.epoch <= c.epochLimit,
 		budgetEnd:           s.budgetEnd,
 		requesterDeadline:   s.openTime.Add(RequesterTimeout),

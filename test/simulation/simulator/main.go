@@ -49,6 +49,7 @@ func main() {
 	d.checkStopsWithoutFaults()
 	d.checkStopsBesideDepartures()
 	d.checkFailovers()
+	d.checkStorms()
 	exitWithReport("")
 }
 
