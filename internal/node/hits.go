@@ -87,7 +87,7 @@ func (t *thread) addHit(hit *pb.Hit) {
 // commitHit follows the last record of a new hit.
 func (h *shardHost) commitHit() {
 	h.lastHitIndex = h.shard.GetLastIndex()
-	h.writer.FlushEntries()
+	h.writer.FlushUrgently()
 }
 
 // HasUncommittedHits implements gate.Host.

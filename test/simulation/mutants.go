@@ -45,7 +45,7 @@ func listMutants() map[string][]patch {
 		"output-without-backup":    {replaceText("allstop/internal/node", "err = b.backUpOutputs(ctx, result)", "_ = b.backUpOutputs")},
 		"stop-waits-for-replay":    {replaceText("allstop/internal/node", "== scheduler.Active && !stateRules[t.storedState].bypassesGate", "== scheduler.Active")},
 		"replay-passes-position":   {replaceText("allstop/internal/node", "if !t.catchUp.isAwaited {", "if false {")},
-		"report-before-hit-commit": {replaceText("allstop/internal/node", "h.lastHitIndex = h.shard.GetLastIndex()\n\th.writer.FlushEntries()", "")},
+		"report-before-hit-commit": {replaceText("allstop/internal/node", "h.lastHitIndex = h.shard.GetLastIndex()\n\th.writer.FlushUrgently()", "")},
 		"call-ignores-site":        {replaceText("allstop/internal/threads/shard", "return site + uint64(operation)", "return uint64(operation)")},
 		"call-ignores-occurrence":  {replaceText("allstop/internal/threads/shard", "entries[0].usedCount++", "")},
 		"main-listed-in-first-term": {
