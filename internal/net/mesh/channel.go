@@ -26,6 +26,8 @@ const (
 	flagRequest = 1 << iota
 	// flagIsolated is set by a router that reaches none of the other routers.
 	flagIsolated
+	// flagThrottled is set by a node whose throttle is requested.
+	flagThrottled
 
 	// A packet starts with a byte of flags and a byte for packetHeader.answerCount.
 	packetHeaderSize = 2
@@ -47,7 +49,7 @@ type channel struct {
 	// immediateFrame ends a wait for packetBudget or throttle.
 	immediateFrame wakeup.Signal
 
-	isStalled, isPeerIsolated atomic.Bool
+	isStalled, isPeerIsolated, isPeerThrottled atomic.Bool
 
 	mutex               sync.Mutex
 	window              window
@@ -132,6 +134,9 @@ func (c *channel) appendPacket(buffer []byte) []byte {
 	if c.isIsolated != nil && c.isIsolated() {
 		flags = flagIsolated
 	}
+	if c.throttle.isActive() {
+		flags |= flagThrottled
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.window.isAnswerDelayed {
@@ -194,6 +199,7 @@ func (c *channel) readPackets(handle frameHandler) error {
 		}
 		header := packetHeader{isRequest: packet[0]&flagRequest != 0, answerCount: packet[1]}
 		c.isPeerIsolated.Store(packet[0]&flagIsolated != 0)
+		c.isPeerThrottled.Store(packet[0]&flagThrottled != 0)
 		stream := packet[packetHeaderSize:]
 		if len(partialFrame) > 0 {
 			stream = append(partialFrame, stream...)

@@ -33,10 +33,13 @@ func newThrottle() *throttle {
 	return &throttle{origin: time.Now(), interval: throttleInterval / time.Duration(runtime.NumCPU())}
 }
 
+// isActive is false for a nil throttle.
+func (t *throttle) isActive() bool { return t != nil && t.isRequested != nil && t.isRequested() }
+
 // waitForTurn delays a channel that has written in the present interval until the next one, or until immediateFrame.
 // intervalEnd is the result of the channel's previous call, so an idle channel never waits.
 func (t *throttle) waitForTurn(intervalEnd time.Duration, immediateFrame wakeup.Signal) time.Duration {
-	if t.isRequested == nil || !t.isRequested() {
+	if !t.isActive() {
 		return 0
 	}
 	if now := time.Since(t.origin); now < intervalEnd && int64(now) >= t.suspensionEnd.Load() {
@@ -57,6 +60,7 @@ func (t *throttle) suspendPacing() {
 func (m *Mesh) SetThrottleCheck(isRequested func() bool) { m.throttle.isRequested = isRequested }
 
 // SuspendThrottles lifts the throttles of this node and of the peers of its direct links for a moment, because a stop waits for a commit.
+// It writes only to the peers whose last packet was throttled.
 func (m *Mesh) SuspendThrottles() {
 	m.throttle.suspendPacing()
 	now := time.Since(m.throttle.origin)
@@ -67,7 +71,7 @@ func (m *Mesh) SuspendThrottles() {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	for _, direct := range m.directLinks {
-		if c := direct.current.Load(); c.isWorking() {
+		if c := direct.current.Load(); c.isWorking() && c.isPeerThrottled.Load() {
 			c.sendMessage(frameHeader{protocol: protocolSuspension, urgency: urgencyImmediate}, transport.RawMessage(nil))
 		}
 	}

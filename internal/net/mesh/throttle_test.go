@@ -36,3 +36,13 @@ func TestThrottleDelaysOnlyTheSecondPacketOfAnInterval(t *testing.T) {
 		require.Zero(t, measureWait())
 	})
 }
+
+func TestSuspensionIsSentOnlyToAThrottledPeer(t *testing.T) {
+	for _, isPeerThrottled := range []bool{false, true} {
+		m, _, direct := newGroupedChannels()
+		m.throttle = newThrottle()
+		direct.isPeerThrottled.Store(isPeerThrottled)
+		m.SuspendThrottles()
+		require.Equal(t, isPeerThrottled, isWriteDue(direct))
+	}
+}
