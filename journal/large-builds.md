@@ -2,6 +2,8 @@
 
 Target 22 asks for 65,000 commands, 6,500 at once, on 240 busy eight-core machines in three zones, beside 39 other debugged builds: stops within 150 ms at p99, and a build within 1.25 times its bound. **Such builds now end with the right sum, and both limits are missed.**
 
+[A later entry](ninja-on-480-machines.md) has the Ninja form with short commands. In the runs below, each node still fetched each header on its own.
+
 ## The benchmark
 
 `bench large` generates 650 libraries of 99 compilations and a link each, and one last link. A compilation is a script with a command line of 2 KB, which reads 50 of 5,000 headers in 60 directories, a few of them far more often than the rest.
