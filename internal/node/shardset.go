@@ -207,6 +207,7 @@ func (s *shardSet) openShard(id ids.Shard, record *pb.Shard) *shardHost {
 			return host
 		}
 	}
+	slog.Info("recovering a shard", "build", s.build, "shard", id, "from", record.Active.Owner.Name)
 	go host.recoverState(record.Active)
 	return host
 }

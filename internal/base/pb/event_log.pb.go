@@ -247,9 +247,11 @@ func (x *EventLogAddress) GetBackupIncarnation() uint64 {
 type EventLogImage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Counts from 1 in the log.
-	Number        uint64 `protobuf:"varint,1,opt,name=number" json:"number,omitempty"`
-	BaseOffset    uint64 `protobuf:"varint,2,opt,name=base_offset,json=baseOffset" json:"base_offset,omitempty"`
-	Size          uint64 `protobuf:"varint,3,opt,name=size" json:"size,omitempty"`
+	Number     uint64 `protobuf:"varint,1,opt,name=number" json:"number,omitempty"`
+	BaseOffset uint64 `protobuf:"varint,2,opt,name=base_offset,json=baseOffset" json:"base_offset,omitempty"`
+	Size       uint64 `protobuf:"varint,3,opt,name=size" json:"size,omitempty"`
+	// If not 0, the image has this size, and its size bytes in the log are compressed with zstd.
+	DecodedSize   uint64 `protobuf:"varint,4,opt,name=decoded_size,json=decodedSize" json:"decoded_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +303,13 @@ func (x *EventLogImage) GetBaseOffset() uint64 {
 func (x *EventLogImage) GetSize() uint64 {
 	if x != nil {
 		return x.Size
+	}
+	return 0
+}
+
+func (x *EventLogImage) GetDecodedSize() uint64 {
+	if x != nil {
+		return x.DecodedSize
 	}
 	return 0
 }
@@ -478,9 +487,11 @@ type EventLogSeal struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address *EventLogAddress       `protobuf:"bytes,1,opt,name=address" json:"address,omitempty"`
 	// Random.
-	RecoveryId    uint64 `protobuf:"fixed64,2,opt,name=recovery_id,json=recoveryId" json:"recovery_id,omitempty"`
-	Offset        uint64 `protobuf:"varint,3,opt,name=offset" json:"offset,omitempty"`
-	Size          uint64 `protobuf:"varint,4,opt,name=size" json:"size,omitempty"`
+	RecoveryId uint64 `protobuf:"fixed64,2,opt,name=recovery_id,json=recoveryId" json:"recovery_id,omitempty"`
+	Offset     uint64 `protobuf:"varint,3,opt,name=offset" json:"offset,omitempty"`
+	Size       uint64 `protobuf:"varint,4,opt,name=size" json:"size,omitempty"`
+	// On the clock of the recovery. The response repeats it.
+	SendTimeNs    int64 `protobuf:"varint,5,opt,name=send_time_ns,json=sendTimeNs" json:"send_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,15 +554,25 @@ func (x *EventLogSeal) GetSize() uint64 {
 	return 0
 }
 
+func (x *EventLogSeal) GetSendTimeNs() int64 {
+	if x != nil {
+		return x.SendTimeNs
+	}
+	return 0
+}
+
 type EventLogSealResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	RecoveryId uint64                 `protobuf:"fixed64,1,opt,name=recovery_id,json=recoveryId" json:"recovery_id,omitempty"`
 	// If set, the reason why the backup can never supply its copy.
-	Error         string         `protobuf:"bytes,2,opt,name=error" json:"error,omitempty"`
-	Image         *EventLogImage `protobuf:"bytes,3,opt,name=image" json:"image,omitempty"`
-	EndOffset     uint64         `protobuf:"varint,4,opt,name=end_offset,json=endOffset" json:"end_offset,omitempty"`
-	Offset        uint64         `protobuf:"varint,5,opt,name=offset" json:"offset,omitempty"`
-	Data          []byte         `protobuf:"bytes,6,opt,name=data" json:"data,omitempty"`
+	Error     string         `protobuf:"bytes,2,opt,name=error" json:"error,omitempty"`
+	Image     *EventLogImage `protobuf:"bytes,3,opt,name=image" json:"image,omitempty"`
+	EndOffset uint64         `protobuf:"varint,4,opt,name=end_offset,json=endOffset" json:"end_offset,omitempty"`
+	Offset    uint64         `protobuf:"varint,5,opt,name=offset" json:"offset,omitempty"`
+	Data      []byte         `protobuf:"bytes,6,opt,name=data" json:"data,omitempty"`
+	// If not 0, data is compressed with zstd, and the range has this size.
+	DecodedSize   uint64 `protobuf:"varint,7,opt,name=decoded_size,json=decodedSize" json:"decoded_size,omitempty"`
+	SendTimeNs    int64  `protobuf:"varint,8,opt,name=send_time_ns,json=sendTimeNs" json:"send_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -628,6 +649,20 @@ func (x *EventLogSealResponse) GetData() []byte {
 	return nil
 }
 
+func (x *EventLogSealResponse) GetDecodedSize() uint64 {
+	if x != nil {
+		return x.DecodedSize
+	}
+	return 0
+}
+
+func (x *EventLogSealResponse) GetSendTimeNs() int64 {
+	if x != nil {
+		return x.SendTimeNs
+	}
+	return 0
+}
+
 var File_allstop_v1_event_log_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_event_log_proto_rawDesc = "" +
@@ -648,12 +683,13 @@ const file_allstop_v1_event_log_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x03 \x01(\rR\n" +
 	"generation\x12-\n" +
-	"\x12backup_incarnation\x18\x04 \x01(\x06R\x11backupIncarnation\"\\\n" +
+	"\x12backup_incarnation\x18\x04 \x01(\x06R\x11backupIncarnation\"\x7f\n" +
 	"\rEventLogImage\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1f\n" +
 	"\vbase_offset\x18\x02 \x01(\x04R\n" +
 	"baseOffset\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x04R\x04size\"\xc0\x01\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\x12!\n" +
+	"\fdecoded_size\x18\x04 \x01(\x04R\vdecodedSize\"\xc0\x01\n" +
 	"\rEventLogWrite\x125\n" +
 	"\aaddress\x18\x01 \x01(\v2\x1b.allstop.v1.EventLogAddressR\aaddress\x12\x1b\n" +
 	"\twriter_id\x18\x02 \x01(\x06R\bwriterId\x12/\n" +
@@ -667,13 +703,15 @@ const file_allstop_v1_event_log_proto_rawDesc = "" +
 	"\fimage_number\x18\x03 \x01(\x04R\vimageNumber\x12%\n" +
 	"\x0epartial_number\x18\x04 \x01(\x04R\rpartialNumber\x12!\n" +
 	"\fpartial_size\x18\x05 \x01(\x04R\vpartialSize\x12\x17\n" +
-	"\ahas_gap\x18\x06 \x01(\bR\x06hasGap\"\x92\x01\n" +
+	"\ahas_gap\x18\x06 \x01(\bR\x06hasGap\"\xb4\x01\n" +
 	"\fEventLogSeal\x125\n" +
 	"\aaddress\x18\x01 \x01(\v2\x1b.allstop.v1.EventLogAddressR\aaddress\x12\x1f\n" +
 	"\vrecovery_id\x18\x02 \x01(\x06R\n" +
 	"recoveryId\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04size\x18\x04 \x01(\x04R\x04size\"\xc9\x01\n" +
+	"\x04size\x18\x04 \x01(\x04R\x04size\x12 \n" +
+	"\fsend_time_ns\x18\x05 \x01(\x03R\n" +
+	"sendTimeNs\"\x8e\x02\n" +
 	"\x14EventLogSealResponse\x12\x1f\n" +
 	"\vrecovery_id\x18\x01 \x01(\x06R\n" +
 	"recoveryId\x12\x14\n" +
@@ -682,7 +720,10 @@ const file_allstop_v1_event_log_proto_rawDesc = "" +
 	"\n" +
 	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12\x16\n" +
 	"\x06offset\x18\x05 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x06 \x01(\fR\x04dataB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x04data\x18\x06 \x01(\fR\x04data\x12!\n" +
+	"\fdecoded_size\x18\a \x01(\x04R\vdecodedSize\x12 \n" +
+	"\fsend_time_ns\x18\b \x01(\x03R\n" +
+	"sendTimeNsB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_event_log_proto_rawDescOnce sync.Once

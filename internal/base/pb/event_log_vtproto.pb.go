@@ -254,6 +254,11 @@ func (m *EventLogImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DecodedSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DecodedSize))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Size != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Size))
 		i--
@@ -442,6 +447,11 @@ func (m *EventLogSeal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SendTimeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendTimeNs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Size != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Size))
 		i--
@@ -500,6 +510,16 @@ func (m *EventLogSealResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SendTimeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendTimeNs))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.DecodedSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DecodedSize))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.Data) > 0 {
 		i -= len(m.Data)
@@ -663,6 +683,9 @@ func (m *EventLogImage) SizeVT() (n int) {
 	if m.Size != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Size))
 	}
+	if m.DecodedSize != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DecodedSize))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -742,6 +765,9 @@ func (m *EventLogSeal) SizeVT() (n int) {
 	if m.Size != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Size))
 	}
+	if m.SendTimeNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendTimeNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -772,6 +798,12 @@ func (m *EventLogSealResponse) SizeVT() (n int) {
 	l = len(m.Data)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DecodedSize != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DecodedSize))
+	}
+	if m.SendTimeNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendTimeNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1244,6 +1276,25 @@ func (m *EventLogImage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Size |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DecodedSize", wireType)
+			}
+			m.DecodedSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DecodedSize |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1726,6 +1777,25 @@ func (m *EventLogSeal) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendTimeNs", wireType)
+			}
+			m.SendTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1927,6 +1997,44 @@ func (m *EventLogSealResponse) UnmarshalVT(dAtA []byte) error {
 				m.Data = []byte{}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DecodedSize", wireType)
+			}
+			m.DecodedSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DecodedSize |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendTimeNs", wireType)
+			}
+			m.SendTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

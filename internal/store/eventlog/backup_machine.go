@@ -112,10 +112,11 @@ func (m *backupMachine) sealCopy(seal *pb.EventLogSeal) func() *pb.EventLogSealR
 		c.isSealed = true
 	}
 	return func() *pb.EventLogSealResponse {
-		response := &pb.EventLogSealResponse{RecoveryId: seal.RecoveryId, Offset: seal.Offset}
+		response := &pb.EventLogSealResponse{RecoveryId: seal.RecoveryId, Offset: seal.Offset, SendTimeNs: seal.SendTimeNs}
 		if err == nil {
 			response.Image, response.EndOffset = c.image, c.entries.end
 			response.Data, err = c.readContent(seal.Offset, min(seal.Size, chunkSize))
+			response.Data, response.DecodedSize = compressContent(response.Data)
 		}
 		if err != nil {
 			response.Error = err.Error()
@@ -126,7 +127,8 @@ func (m *backupMachine) sealCopy(seal *pb.EventLogSeal) func() *pb.EventLogSealR
 
 // readContent reads up to size bytes of the concatenation of the image and the entries.
 func (c *logCopy) readContent(offset, size uint64) ([]byte, error) {
-	data, err := c.imageContent.appendRange(nil, offset, size)
+	totalSize := c.image.GetSize() + c.entries.end - c.image.GetBaseOffset()
+	data, err := c.imageContent.appendRange(make([]byte, 0, min(size, totalSize-min(offset, totalSize))), offset, size)
 	if err != nil {
 		return nil, err
 	}

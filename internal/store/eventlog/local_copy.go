@@ -12,10 +12,9 @@ import (
 func (s *Service) ReadCopy(id ID, backup *pb.Peer) (image []byte, entries [][]byte, err error) {
 	c, err := s.cloneCopy(id, backup)
 	for c != nil && err == nil {
-		imageSize := c.image.GetSize()
-		content, readErr := c.readContent(0, imageSize+c.entries.end-c.image.GetBaseOffset())
+		content, readErr := c.readContent(0, c.image.GetSize()+c.entries.end-c.image.GetBaseOffset())
 		if readErr == nil {
-			return content[:imageSize:imageSize], splitEntries(content[imageSize:]), nil
+			return splitContent(c.image, content)
 		}
 		// A new image releases the blocks of the previous one.
 		readImage := c.image

@@ -11,6 +11,10 @@ import (
 	"allstop/internal/base/pb"
 )
 
+// A read times out later by twice the last round trip to its backup, up to maxExtraTimeout. On a congested path
+// a fixed timeout would make every recovery read a second copy, and double the congestion.
+const maxExtraTimeout = 2 * time.Second
+
 // recoveryMachine seals the copies of a log, and reads one that is the longest of a read quorum. It has no lock, clock or
 // I/O. After each input the caller runs advanceTime, and runs it again at the deadline that it returns.
 type recoveryMachine struct {
@@ -98,7 +102,7 @@ func (m *recoveryMachine) advanceTime(now time.Duration) time.Duration {
 		case c.hasFailed:
 		case c.header == nil:
 			if deadline = min(deadline, m.sealDeadline); isSealDue {
-				m.sendSeal(c, 0, 0)
+				m.sendSeal(now, c, 0, 0)
 			}
 		case c.content != nil:
 			m.requestContent(now, c)
@@ -127,12 +131,12 @@ func (m *recoveryMachine) requestContent(now time.Duration, c *remoteCopy) {
 		if !found {
 			return
 		}
-		m.sendSeal(c, start, end-start)
+		m.sendSeal(now, c, start, end-start)
 	}
 }
 
-func (m *recoveryMachine) sendSeal(c *remoteCopy, offset, size uint64) {
-	seal := &pb.EventLogSeal{Address: newAddress(m.id, c.peer), RecoveryId: m.recoveryID, Offset: offset, Size: size}
+func (m *recoveryMachine) sendSeal(now time.Duration, c *remoteCopy, offset, size uint64) {
+	seal := &pb.EventLogSeal{Address: newAddress(m.id, c.peer), RecoveryId: m.recoveryID, Offset: offset, Size: size, SendTimeNs: int64(now)}
 	m.send(c.peer, &pb.EventLogFrame{Kind: &pb.EventLogFrame_Seal{Seal: seal}})
 }
 
@@ -141,13 +145,17 @@ func (m *recoveryMachine) handleResponse(now time.Duration, from *pb.Peer, respo
 	if index < 0 || m.isDone() || m.copies[index].hasFailed {
 		return
 	}
+	m.copies[index].reads.extraTimeout = min(2*(now-time.Duration(response.SendTimeNs)), maxExtraTimeout)
+	data, err := decompressContent(response.Data, response.DecodedSize)
 	switch c := m.copies[index]; {
+	case err != nil:
+		c.hasFailed, m.failures = true, append(m.failures, fmt.Sprintf("backup %s: %v", from.Name, err))
 	case response.Error != "":
 		c.hasFailed, m.failures = true, append(m.failures, fmt.Sprintf("backup %s %s", from.Name, response.Error))
 	case c.header == nil:
 		c.header = response
 	case c.content != nil:
-		added := getSuffix(response.Offset, response.Data, uint64(len(c.content)))
+		added := getSuffix(response.Offset, data, uint64(len(c.content)))
 		added = added[:min(len(added), cap(c.content)-len(c.content))]
 		c.content, m.receivedSize = append(c.content, added...), m.receivedSize+len(added)
 		c.reads.acknowledgeOffset(now, uint64(len(c.content)))
@@ -164,11 +172,7 @@ func (m *recoveryMachine) getResult() (image []byte, entries [][]byte, err error
 		return nil, nil, m.err
 	}
 	source := m.copies[slices.IndexFunc(m.copies, (*remoteCopy).isComplete)]
-	stream := source.content
-	if header := source.header.Image; header != nil {
-		image, stream = stream[:header.Size:header.Size], stream[header.Size:]
-	}
-	return image, splitEntries(stream), nil
+	return splitContent(source.header.Image, source.content)
 }
 
 // splitEntries ignores an incomplete last entry, which cannot have been committed.

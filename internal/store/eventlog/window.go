@@ -30,6 +30,8 @@ type window struct {
 	inFlight     []sentChunk
 	progressTime time.Duration // The start of the retransmission timeout.
 	timeoutCount int           // Since the last progress.
+	// extraTimeout is added to each retransmission timeout.
+	extraTimeout time.Duration
 	// rewound is what was in flight at the first of those timeouts.
 	rewound []sentChunk
 	// gapEnd is what had been sent at the last rewind for a gap.
@@ -87,7 +89,7 @@ func (w *window) getDeadline() time.Duration {
 	if len(w.inFlight) == 0 {
 		return never
 	}
-	return w.progressTime + minRetransmitTimeout<<min(w.timeoutCount, maxBackoffShift)
+	return w.progressTime + w.extraTimeout + minRetransmitTimeout<<min(w.timeoutCount, maxBackoffShift)
 }
 
 // rewindAfterGap sends the chunks in flight again without a timeout, since the backup has dropped one that overtook another.
