@@ -62,3 +62,18 @@ func TestRecoveryReadsOneCopyOverACongestedPath(t *testing.T) {
 	require.Equal(t, [][]byte{randomContent[:size]}, entries)
 	require.InDelta(t, size, transferredSize, 16)
 }
+
+func TestBackupsHoldACompressedImage(t *testing.T) {
+	f, expectedImage := newWriterFixture(), bytes.Repeat([]byte("thread"), compactionFloor/2)
+	f.compactLog(expectedImage)
+	f.advanceTime(f.now)
+	require.Equal(t, 1, f.deliverFrames("a"))
+	require.Equal(t, 1, f.deliverFrames("b"))
+	recovery, _ := f.recoverWithDelay(time.Millisecond)
+	image, _, err := recovery.getResult()
+	require.NoError(t, err)
+	require.Equal(t, expectedImage, image)
+
+	f.appendEntry(f.now, transport.RawMessage(make([]byte, 2*compactionFloor)))
+	require.False(t, f.shouldCompact(), "the entries are smaller than the decoded image")
+}

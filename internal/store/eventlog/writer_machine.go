@@ -141,12 +141,13 @@ func (m *writerMachine) findReplica(name ids.Node) int {
 func (m *writerMachine) getSecondary() ids.Node { return m.replicas[len(m.replicas)-1].peer.Name }
 
 func (m *writerMachine) shouldCompact() bool {
-	return m.getEndOffset()-m.image.BaseOffset > max(m.image.Size, compactionFloor)
+	return m.getEndOffset()-m.image.BaseOffset > max(m.image.Size, m.image.DecodedSize, compactionFloor)
 }
 
 func (m *writerMachine) compactLog(image []byte) {
-	m.image = &pb.EventLogImage{Number: m.image.Number + 1, BaseOffset: m.getEndOffset(), Size: uint64(len(image))}
-	m.imageContent = image
+	content, decodedSize := compressContent(image)
+	m.image = &pb.EventLogImage{Number: m.image.Number + 1, BaseOffset: m.getEndOffset(), Size: uint64(len(content)), DecodedSize: decodedSize}
+	m.imageContent = content
 	for _, r := range m.replicas {
 		r.imageChunks = window{timeoutCount: r.imageChunks.timeoutCount}
 	}
