@@ -314,7 +314,6 @@ func (n *node) handleFrame(session *membership.Session, frame *pb.ControllerFram
 		go n.answerLastLinesRequest(session, frame)
 	case frame.GetMissedStop():
 		n.health.RecordMissedStop()
-	case frame.GetWasOutlier():
 	case frame.GetTunnelOffer() != nil:
 		go n.server.AcceptTunnel(n.ctx, n.dialer, frame.GetTunnelOffer().ControllerAddress, frame.GetTunnelOffer().Token)
 	case frame.GetAssignment().GetRevokeShards() && n.findBuild(frame.Build) == nil:

@@ -420,7 +420,6 @@ type ControllerFrame struct {
 	//
 	//	*ControllerFrame_Directive
 	//	*ControllerFrame_MissedStop
-	//	*ControllerFrame_WasOutlier
 	//	*ControllerFrame_Assignment
 	//	*ControllerFrame_Lease
 	//	*ControllerFrame_Request
@@ -503,15 +502,6 @@ func (x *ControllerFrame) GetMissedStop() bool {
 	if x != nil {
 		if x, ok := x.Kind.(*ControllerFrame_MissedStop); ok {
 			return x.MissedStop
-		}
-	}
-	return false
-}
-
-func (x *ControllerFrame) GetWasOutlier() bool {
-	if x != nil {
-		if x, ok := x.Kind.(*ControllerFrame_WasOutlier); ok {
-			return x.WasOutlier
 		}
 	}
 	return false
@@ -647,11 +637,6 @@ type ControllerFrame_MissedStop struct {
 	MissedStop bool `protobuf:"varint,4,opt,name=missed_stop,json=missedStop,oneof"`
 }
 
-type ControllerFrame_WasOutlier struct {
-	// The node's report was among the slowest of a stop.
-	WasOutlier bool `protobuf:"varint,70,opt,name=was_outlier,json=wasOutlier,oneof"`
-}
-
 type ControllerFrame_Assignment struct {
 	Assignment *Assignment `protobuf:"bytes,10,opt,name=assignment,oneof"`
 }
@@ -712,8 +697,6 @@ type ControllerFrame_EndedThreads struct {
 func (*ControllerFrame_Directive) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_MissedStop) isControllerFrame_Kind() {}
-
-func (*ControllerFrame_WasOutlier) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_Assignment) isControllerFrame_Kind() {}
 
@@ -1917,15 +1900,13 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"partialCut\x12B\n" +
 	"\x0eclient_request\x182 \x01(\v2\x19.allstop.v1.ClientRequestH\x00R\rclientRequest\x12?\n" +
 	"\rclient_answer\x183 \x01(\v2\x18.allstop.v1.ClientAnswerH\x00R\fclientAnswerB\x06\n" +
-	"\x04kind\"\xab\a\n" +
+	"\x04kind\"\x88\a\n" +
 	"\x0fControllerFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x125\n" +
 	"\tdirective\x18\x03 \x01(\v2\x15.allstop.v1.DirectiveH\x00R\tdirective\x12!\n" +
 	"\vmissed_stop\x18\x04 \x01(\bH\x00R\n" +
-	"missedStop\x12!\n" +
-	"\vwas_outlier\x18F \x01(\bH\x00R\n" +
-	"wasOutlier\x128\n" +
+	"missedStop\x128\n" +
 	"\n" +
 	"assignment\x18\n" +
 	" \x01(\v2\x16.allstop.v1.AssignmentH\x00R\n" +
@@ -2198,7 +2179,6 @@ func file_allstop_v1_coordination_proto_init() {
 	file_allstop_v1_coordination_proto_msgTypes[1].OneofWrappers = []any{
 		(*ControllerFrame_Directive)(nil),
 		(*ControllerFrame_MissedStop)(nil),
-		(*ControllerFrame_WasOutlier)(nil),
 		(*ControllerFrame_Assignment)(nil),
 		(*ControllerFrame_Lease)(nil),
 		(*ControllerFrame_Request)(nil),

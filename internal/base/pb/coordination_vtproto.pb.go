@@ -743,25 +743,6 @@ func (m *ControllerFrame_EndedThreads) MarshalToSizedBufferVT(dAtA []byte) (int,
 	}
 	return len(dAtA) - i, nil
 }
-func (m *ControllerFrame_WasOutlier) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ControllerFrame_WasOutlier) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i--
-	if m.WasOutlier {
-		dAtA[i] = 1
-	} else {
-		dAtA[i] = 0
-	}
-	i--
-	dAtA[i] = 0x4
-	i--
-	dAtA[i] = 0xb0
-	return len(dAtA) - i, nil
-}
 func (m *LastLinesRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2308,15 +2289,6 @@ func (m *ControllerFrame_EndedThreads) SizeVT() (n int) {
 		l = m.EndedThreads.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	return n
-}
-func (m *ControllerFrame_WasOutlier) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	n += 3
 	return n
 }
 func (m *LastLinesRequest) SizeVT() (n int) {
@@ -4137,27 +4109,6 @@ func (m *ControllerFrame) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &ControllerFrame_EndedThreads{EndedThreads: v}
 			}
 			iNdEx = postIndex
-		case 70:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WasOutlier", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			b := bool(v != 0)
-			m.Kind = &ControllerFrame_WasOutlier{WasOutlier: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

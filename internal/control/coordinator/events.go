@@ -118,9 +118,6 @@ func (c *Coordinator) ExecuteEffects() (deadline time.Time) {
 			c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_MissedStop{MissedStop: true}}, node)
 		}
 	}
-	if len(effects.Outliers) > 0 && len(c.nodes.usable)-c.nodes.unimpairedCount < len(c.nodes.usable)/outlierDivisor {
-		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_WasOutlier{WasOutlier: true}}, effects.Outliers...)
-	}
 	for _, outgoing := range effects.Frames {
 		c.sendFrame(outgoing.Frame, outgoing.Node)
 	}

@@ -14,8 +14,6 @@ const (
 	maxEvictionCount = 3
 	// Lag counts while at most one node in lagDivisor has it.
 	lagDivisor = 8
-	// Nodes learn that they were outliers only while less than one in outlierDivisor is impaired. That bounds the capacity that quicker stops cost.
-	outlierDivisor = 16
 )
 
 // isLagging is false for a node that is draining.

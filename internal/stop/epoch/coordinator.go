@@ -97,8 +97,6 @@ type Effects struct {
 	Pings []ids.Node
 	// LateNodes names the nodes that have missed the deadline of a stop that nearly all others have met.
 	LateNodes []ids.Node
-	// Outliers names the nodes whose reports were the slowest of a stop.
-	Outliers []ids.Node
 	// Events go to every debug session.
 	Events []*pb.DebugEvent
 	// ExpiredEpoch, unless 0, has reached MaxStopDuration. The caller records that, and then calls ExpireStop.

@@ -52,7 +52,7 @@ type member struct {
 	// awaited is set while the open epoch waits for a report of the node that has all its threads, stopped.
 	// It decides when the stop is published, not whether it is complete.
 	awaited bool
-	// transitTime is the mean that rankTransits keeps.
+	// transitTime is the mean that updateTransitTimes keeps.
 	transitTime time.Duration
 }
 

@@ -87,7 +87,7 @@ func (c *Coordinator) publishFirstRevision(r *revision, hasCause bool, now time.
 	}
 	c.emitStopped(shown)
 	if r.Snapshot.Complete && s.timing.CoalescingLimit != pb.CoalescingLimit_COALESCING_LIMIT_RECOVERY {
-		c.effects.Outliers = append(c.effects.Outliers, rankTransits(s.transits)...)
+		updateTransitTimes(s.transits)
 	}
 	if r.Snapshot.StepCancelled {
 		c.emitNotice("This stop cancelled the step in progress.")
