@@ -42,6 +42,7 @@ The start now gets the agent's priority once a freeze waits for it. Nice −20 w
 
 A node's own timer needed 8 s to show lag, and misses any cause outside its CPU. A coordinator now tells a node that it has missed a stop, if at most one node in eight has.
 The node adds up the notices of all controllers, and reports lag in its next heartbeat. One stall misses the stops of many builds at once, so only three misses that are 250 ms apart count.
+They now count [only together with stalls](lag-verdicts.md).
 
 ## Moving its threads
 

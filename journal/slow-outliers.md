@@ -1,5 +1,7 @@
 # Leaving the slowest machines
 
+**The verdict by rank [has been removed](lag-verdicts.md).** Only the order of directives remains.
+
 **Problem** On 60 two-core machines with the Pool's load, the median report arrived after 5.5 ms and the last after 27 to 30. The same two to four machines were last in 30 to 50% of all stops,
 one in 261 of 782. The last node spent 0.6 ms behind its gate at the median, so its delay came before it read the directive. None of them missed enough stops to count as [lagging](slow-nodes.md#leaving-a-slow-node).
 
