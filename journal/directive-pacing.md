@@ -86,6 +86,9 @@ The costs: a `setBreakpoints` that causes a stop at once now ends with that stop
 When 11 builds stopped back to back in that model, the window was slower than the buckets, with a median of 209 against 167 ms: resumes with answers left sooner, so more stops overlapped. That run had neither of the other two changes.
 Their 3,300 reports alone need 194 ms.
 
+A late resume could split a storm. To test that, temporary code scaled the window and the rate to 12 nodes on a shared host, under `bench pool-storms` with four builds and a storm every 20 ms.
+Of 11 alternating runs with 180 storms each, two split one storm with that pacing, and one without any. That shows no difference. I did not find the cause of those splits, and the two that I logged named no coalescing limit.
+
 ### Not built
 
 - **One packet for the reports of several builds.** It would lift that last bound, but a report would wait for another build's threads.
