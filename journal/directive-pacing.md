@@ -87,7 +87,7 @@ When 11 builds stopped back to back in that model, the window was slower than th
 Their 3,300 reports alone need 194 ms.
 
 A late resume could split a storm. To test that, temporary code scaled the window and the rate to 12 nodes on a shared host, under `bench pool-storms` with four builds and a storm every 20 ms.
-Of 11 alternating runs with 180 storms each, two split one storm with that pacing, and one without any. That shows no difference. I did not find the cause of those splits, and the two that I logged named no coalescing limit.
+Of 12 alternating pairs of runs with 180 storms each, two split one storm with that pacing, and one without any. That shows no difference. I did not find the cause of those splits, and the two that I logged named no coalescing limit.
 
 ### Not built
 
