@@ -103,8 +103,10 @@ func NewService(directory string, self *pb.Peer, nodeMesh *mesh.Mesh) (*Service,
 	s.workers.Go(func() { s.backups.store.runSpiller(s.ctx) })
 	s.workers.Go(s.runSealAnswers)
 	nodeMesh.HandleFrames(mesh.ProtocolEventLog, func(from mesh.Sender, encoded []byte) {
-		frame := &pb.EventLogFrame{}
-		if err := frame.UnmarshalVT(encoded); err != nil {
+		decoder := frameDecoders.Get().(*frameDecoder)
+		defer frameDecoders.Put(decoder)
+		frame, err := decoder.decodeFrame(encoded)
+		if err != nil {
 			slog.Warn("dropping event log frame", "peer", from.Name, "error", err)
 			return
 		}
