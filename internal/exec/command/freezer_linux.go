@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"allstop/internal/base/wakeup"
 	"allstop/internal/exec/command/kernel"
 	"allstop/internal/exec/command/tracing"
 )
@@ -194,11 +195,12 @@ func (f *signalFreezer) interruptThreads(t *tracing.Tracer, tids []int) {
 	if f.batchDone == nil && len(tids) > 0 {
 		f.batchDone = t.InterruptThreads(tids, f.isExcluded)
 	}
-	if f.batchDone != nil {
-		select {
-		case <-f.batchDone:
+	// This polls, because a goroutine that blocks on a channel loses the benefit of kernel.BoostGoroutine.
+	for startTime := time.Now(); f.batchDone != nil && time.Since(startTime) < tracing.SeizeTimeout; {
+		if wakeup.IsClosed(f.batchDone) {
 			f.batchDone = nil
-		case <-time.After(tracing.SeizeTimeout):
+		} else {
+			kernel.SleepBetweenPolls(0)
 		}
 	}
 }

@@ -211,6 +211,8 @@ func (t *supervisedTree) startProcess(killed <-chan struct{}, freezeRequested wa
 // returns true, because a freeze waits for the fork and the exec. The program briefly keeps
 // that priority, so kernel.BoostNice would let it starve the agent.
 func (t *supervisedTree) boostStart(isDone func() bool) {
+	defer kernel.BoostGoroutine()()
+	defer kernel.BoostThread(t.tracer.GetThreadID())()
 	pid := t.supervisor.process.Process.Pid
 	boost := kernel.PriorityBoost{Nice: kernel.ReadNice(pid)}
 	defer boost.RestorePriorities(pid, t.platform.isInPlace)
@@ -308,10 +310,21 @@ func (t *supervisedTree) freezeProcesses(thawed, killed <-chan struct{}, confirm
 	}
 	if follower := t.breakpoints.follower; follower != nil {
 		// These threads run user code, so they get no more than the agent's priority.
-		boost := kernel.PriorityBoost{Nice: kernel.ReadNice(os.Getpid())}
+		boost := kernel.PriorityBoost{Nice: kernel.AgentNice}
 		defer boost.RestorePriorities(t.supervisor.process.Process.Pid, t.platform.isInPlace)
 		follower.AwaitConcurrentHits(thawed, boost.RaisePriorities)
 	}
+	// The goroutines that confirm wakes can then run on this thread, as soon as the caller blocks.
+	if t.waitUntilFrozen(thawed, killed) {
+		confirm()
+	}
+}
+
+// waitUntilFrozen returns false if the freeze is abandoned. All threads that it needs run ahead of the agent's other work,
+// since on a saturated CPU each of its steps would otherwise wait for a round of the run queue.
+func (t *supervisedTree) waitUntilFrozen(thawed, killed <-chan struct{}) bool {
+	defer kernel.BoostGoroutine()()
+	defer kernel.BoostThread(t.tracer.GetThreadID())()
 	t.tracer.HoldStops()
 	boost := kernel.PriorityBoost{Nice: kernel.BoostNice}
 	defer boost.RestorePriorities(t.supervisor.process.Process.Pid, t.platform.isInPlace)
@@ -319,8 +332,7 @@ func (t *supervisedTree) freezeProcesses(thawed, killed <-chan struct{}, confirm
 	for startTime := time.Now(); ; {
 		isFrozen, tids, err := t.supervisor.freezer.advanceFreeze(t.tracer)
 		if isFrozen {
-			confirm()
-			return
+			return true
 		}
 		if err != nil && !hasLogged {
 			slog.Warn("cannot freeze a command", "directory", t.directory, "error", err)
@@ -331,7 +343,7 @@ func (t *supervisedTree) freezeProcesses(thawed, killed <-chan struct{}, confirm
 		kernel.SleepBetweenPolls(elapsed)
 		isAbandoned := wakeup.IsClosed(thawed) && (!boost.IsActive() || elapsed > kernel.BoostCompletionTimeout)
 		if isAbandoned || wakeup.IsClosed(killed) || len(t.exit) > 0 {
-			return
+			return false
 		}
 	}
 }

@@ -3,7 +3,7 @@ package kernel
 import (
 	"fmt"
 	"os"
-	"sync"
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -25,10 +25,11 @@ const (
 	BoostNice = -20
 )
 
+// AgentNice is the nice value of this process at its start. Any one of its threads may have BoostNice later.
+var AgentNice = ReadNice(os.Getpid())
+
 // GetCommandNice never returns a higher priority than the agent's, which would need privilege.
-var GetCommandNice = sync.OnceValue(func() int {
-	return max(commandNice, ReadNice(os.Getpid()))
-})
+func GetCommandNice() int { return max(commandNice, AgentNice) }
 
 // ReadNice returns the nice value of thread tid, or 20 if it has exited.
 func ReadNice(tid int) int {
@@ -50,6 +51,28 @@ func LowerPriority(tid int, priority Priority) error {
 		return fmt.Errorf("lower the priority of thread %d: %w", tid, err)
 	}
 	return nil
+}
+
+// BoostThread gives thread tid of the agent BoostNice until restore is called, so that it runs ahead of the agent's other
+// threads. It does nothing if tid is 0, or without the privilege that PriorityBoost needs.
+func BoostThread(tid int) (restore func()) {
+	nice := ReadNice(tid)
+	if tid == 0 || unix.Setpriority(unix.PRIO_PROCESS, tid, BoostNice) != nil {
+		return func() {}
+	}
+	return func() { _ = unix.Setpriority(unix.PRIO_PROCESS, tid, nice) } // Lowering a priority needs no privilege.
+}
+
+// BoostGoroutine is BoostThread for the calling goroutine, which stays locked to its thread and must call restore itself.
+// It should wait only in system calls meanwhile, since a thread of normal priority has to end each wait in the Go runtime.
+func BoostGoroutine() (restore func()) {
+	// The runtime also has another thread create new ones for a locked thread, so none inherits the priority.
+	runtime.LockOSThread()
+	restoreThread := BoostThread(unix.Gettid())
+	return func() {
+		restoreThread()
+		runtime.UnlockOSThread()
+	}
 }
 
 // PriorityBoost moves threads that must stop to the front of the run queue. It does nothing unless the

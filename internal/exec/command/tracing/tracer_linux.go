@@ -144,32 +144,43 @@ func (t *Tracer) submitOperationLocked(operation func()) <-chan struct{} {
 		close(done)
 		return done
 	}
-	t.operations = append(t.operations, func() { operation(); close(done) })
 	if t.thread == nil {
 		disableWakeupRestart()
 		t.thread = kernel.StartDisposableThread()
 		t.thread.SubmitOperation(t.serveEvents)
 		t.thread.Close()
 	}
+	tid := t.thread.TID
+	repetition := time.AfterFunc(SeizeTimeout, func() { t.repeatWakeup(tid, done) })
+	t.operations = append(t.operations, func() {
+		operation()
+		repetition.Stop()
+		close(done)
+	})
 	t.hasOperations.NotifyReceiver()
-	go t.wakeThread(t.thread.TID, done)
+	_ = unix.Tgkill(os.Getpid(), tid, wakeupSignal)
 	return done
 }
 
-// wakeThread repeats its signal until done closes, because one that arrives just before wait4 is lost.
-func (t *Tracer) wakeThread(tid int, done <-chan struct{}) {
-	for {
-		_ = unix.Tgkill(os.Getpid(), tid, wakeupSignal)
-		select {
-		case <-done:
-			return
-		case <-time.After(SeizeTimeout):
-		}
+// GetThreadID returns the thread that makes the calls of ptrace, or 0 before the first operation.
+func (t *Tracer) GetThreadID() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.thread == nil {
+		return 0
+	}
+	return t.thread.TID
+}
+
+// repeatWakeup repeats the signal until done closes, because one that arrives just before wait4 is lost.
+func (t *Tracer) repeatWakeup(tid int, done <-chan struct{}) {
+	for ; !wakeup.IsClosed(done); time.Sleep(SeizeTimeout) {
 		// The tracer's thread may be waiting for an execve, which in turn waits until the other threads of its process have been reaped.
 		if letter, _ := kernel.ReadStateLetter(kernel.ThreadStatus{PID: tid, TID: tid}.GetPath()); letter != 'R' {
 			threads, _ := kernel.ListDescendantThreads(t.SupervisorPID)
 			reapThreads(threads)
 		}
+		_ = unix.Tgkill(os.Getpid(), tid, wakeupSignal)
 	}
 }
 
