@@ -555,7 +555,9 @@ type PoolShares struct {
 	// The largest demand of a light user.
 	LightDemandLimit float32 `protobuf:"fixed32,1,opt,name=light_demand_limit,json=lightDemandLimit" json:"light_demand_limit,omitempty"`
 	// The users whose demand is above that limit, sorted.
-	HeavyUsers    []string `protobuf:"bytes,2,rep,name=heavy_users,json=heavyUsers" json:"heavy_users,omitempty"`
+	HeavyUsers []string `protobuf:"bytes,2,rep,name=heavy_users,json=heavyUsers" json:"heavy_users,omitempty"`
+	// By NodeLoad.cpu_usage, the other nodes cannot take the work of one more saturated node.
+	IsOverloaded  bool `protobuf:"varint,3,opt,name=is_overloaded,json=isOverloaded" json:"is_overloaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -602,6 +604,13 @@ func (x *PoolShares) GetHeavyUsers() []string {
 		return x.HeavyUsers
 	}
 	return nil
+}
+
+func (x *PoolShares) GetIsOverloaded() bool {
+	if x != nil {
+		return x.IsOverloaded
+	}
+	return false
 }
 
 // ViewSubscription starts or ends the stream of views: a full view, then deltas.
@@ -1127,12 +1136,13 @@ const file_allstop_v1_membership_proto_rawDesc = "" +
 	"sendTimeNs\x12&\n" +
 	"\x0frequest_time_ns\x18\x04 \x01(\x10R\rrequestTimeNs\x12#\n" +
 	"\rcommand_index\x18\x05 \x01(\x04R\fcommandIndex\x12$\n" +
-	"\x0elast_marker_id\x18\x06 \x01(\x06R\flastMarkerId\"[\n" +
+	"\x0elast_marker_id\x18\x06 \x01(\x06R\flastMarkerId\"\x80\x01\n" +
 	"\n" +
 	"PoolShares\x12,\n" +
 	"\x12light_demand_limit\x18\x01 \x01(\x02R\x10lightDemandLimit\x12\x1f\n" +
 	"\vheavy_users\x18\x02 \x03(\tR\n" +
-	"heavyUsers\"Q\n" +
+	"heavyUsers\x12#\n" +
+	"\ris_overloaded\x18\x03 \x01(\bR\fisOverloaded\"Q\n" +
 	"\x10ViewSubscription\x12\x18\n" +
 	"\aenabled\x18\x01 \x01(\bR\aenabled\x12#\n" +
 	"\rminimum_index\x18\x02 \x01(\x04R\fminimumIndex\"L\n" +

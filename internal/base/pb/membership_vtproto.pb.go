@@ -558,6 +558,16 @@ func (m *PoolShares) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsOverloaded {
+		i--
+		if m.IsOverloaded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.HeavyUsers) > 0 {
 		for iNdEx := len(m.HeavyUsers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.HeavyUsers[iNdEx])
@@ -1230,6 +1240,9 @@ func (m *PoolShares) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsOverloaded {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2523,6 +2536,26 @@ func (m *PoolShares) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HeavyUsers = append(m.HeavyUsers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOverloaded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOverloaded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -460,7 +460,9 @@ type NodeLoad struct {
 	BuildCount  uint32 `protobuf:"varint,3,opt,name=build_count,json=buildCount" json:"build_count,omitempty"`
 	// Absent while the node takes work.
 	Impairment *Impairment `protobuf:"bytes,5,opt,name=impairment" json:"impairment,omitempty"`
-	FreeSlots  *FreeSlots  `protobuf:"bytes,20,opt,name=free_slots,json=freeSlots" json:"free_slots,omitempty"`
+	// The share of the last 2 s in which the node's cores were neither idle nor ran a niced process, such as a command.
+	CpuUsage  float32    `protobuf:"fixed32,6,opt,name=cpu_usage,json=cpuUsage" json:"cpu_usage,omitempty"`
+	FreeSlots *FreeSlots `protobuf:"bytes,20,opt,name=free_slots,json=freeSlots" json:"free_slots,omitempty"`
 	// By user, the CPU slots that commands use or wait for, plus the mean number of CPUs that have recently run Starlark threads.
 	// Builds of low priority do not count.
 	UserDemands map[string]float32 `protobuf:"bytes,21,rep,name=user_demands,json=userDemands" json:"user_demands,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed32,2,opt,name=value"`
@@ -529,6 +531,13 @@ func (x *NodeLoad) GetImpairment() *Impairment {
 		return x.Impairment
 	}
 	return nil
+}
+
+func (x *NodeLoad) GetCpuUsage() float32 {
+	if x != nil {
+		return x.CpuUsage
+	}
+	return 0
 }
 
 func (x *NodeLoad) GetFreeSlots() *FreeSlots {
@@ -2078,7 +2087,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\tdeparture\x182 \x01(\x0e2\x15.allstop.v1.DepartureR\tdeparture\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\f\x10\r\"\xef\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\f\x10\r\"\x8c\x04\n" +
 	"\bNodeLoad\x12\x1f\n" +
 	"\vslot_demand\x18\x01 \x01(\rR\n" +
 	"slotDemand\x12!\n" +
@@ -2087,7 +2096,8 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"buildCount\x126\n" +
 	"\n" +
 	"impairment\x18\x05 \x01(\v2\x16.allstop.v1.ImpairmentR\n" +
-	"impairment\x124\n" +
+	"impairment\x12\x1b\n" +
+	"\tcpu_usage\x18\x06 \x01(\x02R\bcpuUsage\x124\n" +
 	"\n" +
 	"free_slots\x18\x14 \x01(\v2\x15.allstop.v1.FreeSlotsR\tfreeSlots\x12H\n" +
 	"\fuser_demands\x18\x15 \x03(\v2%.allstop.v1.NodeLoad.UserDemandsEntryR\vuserDemands\x12&\n" +

@@ -294,6 +294,12 @@ func (m *NodeLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.CpuUsage != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.CpuUsage))))
+		i--
+		dAtA[i] = 0x35
+	}
 	if m.Impairment != nil {
 		size, err := m.Impairment.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1227,6 +1233,9 @@ func (m *NodeLoad) SizeVT() (n int) {
 	if m.Impairment != nil {
 		l = m.Impairment.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CpuUsage != 0 {
+		n += 5
 	}
 	if m.FreeSlots != nil {
 		l = m.FreeSlots.SizeVT()
@@ -2213,6 +2222,17 @@ func (m *NodeLoad) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuUsage", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.CpuUsage = float32(math.Float32frombits(v))
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FreeSlots", wireType)

@@ -77,6 +77,7 @@ func (m *NodeLoad) CloneVT() *NodeLoad {
 	r.ThreadCount = m.ThreadCount
 	r.BuildCount = m.BuildCount
 	r.Impairment = m.Impairment.CloneVT()
+	r.CpuUsage = m.CpuUsage
 	r.FreeSlots = m.FreeSlots.CloneVT()
 	r.LowSlotDemand = m.LowSlotDemand
 	r.LowBuildCount = m.LowBuildCount
@@ -311,6 +312,9 @@ func (this *NodeLoad) EqualVT(that *NodeLoad) bool {
 		return false
 	}
 	if !this.Impairment.EqualVT(that.Impairment) {
+		return false
+	}
+	if this.CpuUsage != that.CpuUsage {
 		return false
 	}
 	if !this.FreeSlots.EqualVT(that.FreeSlots) {

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -25,7 +26,7 @@ type shareTracker struct {
 	meanDemands map[string]float64
 }
 
-// updateShares takes the loads of nodes, elapsed after the previous ones. It returns nil if no user has a demand.
+// updateShares takes the loads of nodes, elapsed after the previous ones. It returns nil if no user has a demand, unless the pool is overloaded.
 func (t *shareTracker) updateShares(nodes []*pb.NodeStatus, elapsed time.Duration) *pb.PoolShares {
 	const negligibleDemand = 0.01
 	var slotCount float64
@@ -50,7 +51,12 @@ func (t *shareTracker) updateShares(nodes []*pb.NodeStatus, elapsed time.Duratio
 		demands[user] = min(max(means[user], demand-maxBurstShare*slotCount), demand)
 	}
 	t.meanDemands = means
-	return divideSlots(demands, slotCount)
+	shares := divideSlots(demands, slotCount)
+	if isOverloaded(nodes) {
+		shares = cmp.Or(shares, &pb.PoolShares{})
+		shares.IsOverloaded = true
+	}
+	return shares
 }
 
 // divideSlots takes a user to be light if max-min fairness satisfies the whole demand: the slots are divided equally,

@@ -2,6 +2,7 @@
 package health
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -38,16 +40,19 @@ type Monitor struct {
 	mu      sync.Mutex
 	reasons map[pb.ImpairmentKind]string
 
-	// lagMutex guards lag, and orders the calls of setImpairment for it.
-	lagMutex sync.Mutex
-	lag      lagMeter
-	// missedStop starts the checks of monitorStalls.
-	missedStop wakeup.Signal
+	// lagMutex guards lag and saturation, and orders the calls of setImpairment for them.
+	lagMutex   sync.Mutex
+	lag        lagMeter
+	saturation saturationMeter
+	// missedStop starts the checks of monitorStalls, and saturationCheck one of monitorSaturation.
+	missedStop, saturationCheck wakeup.Signal
+	isPoolOverloaded            atomic.Bool
 }
 
 // NewMonitor returns a monitor for the node whose data is in directory.
 func NewMonitor(directory string, runner *command.Runner) *Monitor {
-	m := &Monitor{directory: directory, runner: runner, disk: diskGuard{runner: runner}, reasons: map[pb.ImpairmentKind]string{}, missedStop: wakeup.NewSignal()}
+	m := &Monitor{directory: directory, runner: runner, disk: diskGuard{runner: runner}, reasons: map[pb.ImpairmentKind]string{}}
+	m.missedStop, m.saturationCheck = wakeup.NewSignal(), wakeup.NewSignal()
 	m.CheckDisk() // The first heartbeat already has the result.
 	return m
 }
@@ -97,13 +102,18 @@ func (m *Monitor) MonitorResources(ctx context.Context, reclaimSpace func()) {
 	defer group.Wait()
 	group.Go(func() { m.monitorWrites(ctx) })
 	group.Go(func() { m.monitorStalls(ctx) })
+	group.Go(func() { m.monitorSaturation(ctx) })
 	for {
 		// A fixed interval could stay in phase with the period of a CPU quota.
 		stall, isDone := measureStall(ctx, resourceCheckInterval/2+rand.N(resourceCheckInterval))
 		if isDone {
 			return
 		}
-		m.updateLag(func(time.Time) { m.lag.addPeriodicCheck(stall) })
+		times := readCoreTimes()
+		m.updateLag(func(time.Time) {
+			m.lag.addPeriodicCheck(stall)
+			m.saturation.addCoreTimes(times)
+		})
 		if m.CheckDisk() {
 			reclaimSpace()
 		}
@@ -116,6 +126,7 @@ func (m *Monitor) MonitorResources(ctx context.Context, reclaimSpace func()) {
 func (m *Monitor) RecordMissedStop() {
 	m.updateLag(m.lag.addMissedStop)
 	m.missedStop.NotifyReceiver()
+	m.saturationCheck.NotifyReceiver()
 }
 
 // monitorStalls finds out, after a missed stop, whether the machine is the cause. It returns when ctx ends.
@@ -139,7 +150,7 @@ func (m *Monitor) updateLag(update func(now time.Time)) {
 	defer m.lagMutex.Unlock()
 	now := time.Now()
 	update(now)
-	m.setImpairment(pb.ImpairmentKind_IMPAIRMENT_KIND_LAG, m.lag.getReason(now))
+	m.setImpairment(pb.ImpairmentKind_IMPAIRMENT_KIND_LAG, cmp.Or(m.lag.getReason(now), m.saturation.getReason(now)))
 }
 
 func (m *Monitor) checkMemory() {
