@@ -29,7 +29,7 @@ It does gain 10 ms of the median where [three nodes stall and no other does](slo
 
 **On 480 machines**, the loss of a zone then brought one verdict and 35 handovers, in one run.
 
-**What this rule misses.** A machine that was 2.5 times slower than the others caused most partial stops of two runs. Its core was full, so its agent was never stalled in this sense.
+**What this rule misses.** A machine that was 2.5 times slower than the others caused most partial stops of two runs. Its core was full, so its agent was never stalled in this sense. [A second rule](saturated-nodes.md) covers that.
 
 ## Leaving without ending a command
 
