@@ -21,6 +21,9 @@ const (
 	ProtocolReferrals
 	// ProtocolCache carries the small calls of the action cache, and their responses.
 	ProtocolCache
+	// ProtocolLogRecovery carries the seals and reads of event logs. Its frames fill their own packets, and so
+	// gain nothing from a trunk: the first router delivers them if it can.
+	ProtocolLogRecovery
 	// protocolShortcut asks for a shortcut, and carries the address to dial.
 	protocolShortcut
 	// protocolSuspension suspends the throttle of the peer, and has no payload.

@@ -154,7 +154,7 @@ func (r *Router) routeFrame(header frameHeader, payload []byte) {
 		route.ranking = r.computeRanking(table, ids.Node(header.destination))
 	}
 	// A frame that comes over a trunk was sent to this router because of its rank.
-	if header.nextRank == 0 || !route.channel.isWorking() {
+	if header.nextRank == 0 && header.protocol != ProtocolLogRecovery || !route.channel.isWorking() {
 		for int(header.nextRank) < len(route.ranking) {
 			router := route.ranking[header.nextRank]
 			if header.nextRank++; router == r.self && route.channel.isWorking() {

@@ -102,16 +102,18 @@ func NewService(directory string, self *pb.Peer, nodeMesh *mesh.Mesh) (*Service,
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.workers.Go(func() { s.backups.store.runSpiller(s.ctx) })
 	s.workers.Go(s.runSealAnswers)
-	nodeMesh.HandleFrames(mesh.ProtocolEventLog, func(from mesh.Sender, encoded []byte) {
-		decoder := frameDecoders.Get().(*frameDecoder)
-		defer frameDecoders.Put(decoder)
-		frame, err := decoder.decodeFrame(encoded)
-		if err != nil {
-			slog.Warn("dropping event log frame", "peer", from.Name, "error", err)
-			return
-		}
-		s.handleFrame(from.Name, frame, func(reply *pb.EventLogFrame) { from.SendReply(mesh.ProtocolEventLog, reply) })
-	})
+	for _, protocol := range []mesh.Protocol{mesh.ProtocolEventLog, mesh.ProtocolLogRecovery} {
+		nodeMesh.HandleFrames(protocol, func(from mesh.Sender, encoded []byte) {
+			decoder := frameDecoders.Get().(*frameDecoder)
+			defer frameDecoders.Put(decoder)
+			frame, err := decoder.decodeFrame(encoded)
+			if err != nil {
+				slog.Warn("dropping event log frame", "peer", from.Name, "error", err)
+				return
+			}
+			s.handleFrame(from.Name, frame, func(reply *pb.EventLogFrame) { from.SendReply(protocol, reply) })
+		})
+	}
 	return s, nil
 }
 
@@ -122,9 +124,12 @@ func (s *Service) getTime() time.Duration {
 // sendFrame handles a frame for this node synchronously. Only recoveries and drops send such frames,
 // and they hold no lock.
 func (s *Service) sendFrame(to *pb.Peer, frame *pb.EventLogFrame) {
-	if to.Name == s.self.Name {
+	switch {
+	case to.Name == s.self.Name:
 		s.handleFrame(to.Name, frame, func(reply *pb.EventLogFrame) { s.sendFrame(to, reply) })
-	} else {
+	case frame.GetSeal() != nil:
+		s.mesh.SendMessage(to.Name, mesh.ProtocolLogRecovery, frame)
+	default:
 		s.mesh.SendMessage(to.Name, mesh.ProtocolEventLog, frame)
 	}
 }
