@@ -50,9 +50,14 @@ func (t *thread) newReport() *pb.ThreadReport {
 	if ids.Shard(t.image.Info.Shard) != t.host.id {
 		report.AcceptedSequences = maps.Clone(t.image.AcceptedSequences)
 	}
-	if report.State != pb.ThreadState_THREAD_STATE_STOPPED {
-		return report
+	if report.State == pb.ThreadState_THREAD_STATE_STOPPED {
+		t.describeStack(report)
 	}
+	return report
+}
+
+// describeStack completes the report of a stopped thread.
+func (t *thread) describeStack(report *pb.ThreadReport) {
 	switch stateRules[t.storedState].stack {
 	case noStack:
 		// A queued thread has its own activity, which may be its failure to start.
@@ -62,13 +67,16 @@ func (t *thread) newReport() *pb.ThreadReport {
 	case stackFromLog:
 		t.describePosition(report)
 	case stackFromInterpreter:
+		if t.isReleasingLastJob() {
+			t.describePosition(report)
+			break
+		}
 		report.Frames, report.Blocked, report.WaitsForSlot, report.WaitsFor = t.getFrames(), t.isBlocked, t.waitsForSlot(), t.listAwaitedThreads()
 	}
 	if t.image.IsFailureTrapped {
 		// A failure before the first statement or after the last has no position in the log.
 		report.Activity = pb.Activity_ACTIVITY_FAILED
 	}
-	return report
 }
 
 // listAwaitedThreads returns pb.ThreadReport.WaitsFor.
