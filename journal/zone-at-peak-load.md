@@ -1,0 +1,51 @@
+# The loss of a zone at peak load
+
+**Problem.** On [60 machines](zone-loss-on-machines.md) stops were complete again within 5.4 s. On 480 one-core machines with 32 builds of 300 shards, they needed 12 to 27 s, against a target of 6.
+
+**Question for the machines.** Which phase takes that time? One host cannot tell: its disk and cores are shared, and loopback has no cost for bytes.
+
+## Method
+
+Five controllers, nine routers and 480 nodes in three zones, under `bench pool --builds 32 --fault-probe ADDRESS`. A partition silenced 160 nodes, three routers and two controllers.
+Times count from the last answer of the probed controller. The partition reached the machines over about 2 s before that, so the verdicts seem early. Each column is one run.
+The phases are the log lines `node health changed`, `shard reassigned`, `recovering a shard`, `recovered a shard` and `placement round`.
+
+## Where the time went at 821248e33
+
+| Phase | Half | 90% | The last, s |
+|---|---|---|---|
+| Nodes are declared dead | 3.0 | 3.8 | 4.0 |
+| 9,500 logs have new backups planned | 2.5 | 3.3 | |
+| 3,502 shards have new owners | 3.9 | 4.4 | 5.8 |
+| **They are sealed, read and restored** | **6.8** | **8.3** | **28.6** |
+| All shards of a build are active | 12.6 | 18.8 | 28.8 |
+| Its next complete stop | 15.8 | 19.6 | 29.0 |
+
+That commit already had the new [lag verdicts](lag-verdicts.md), which were my first guess. They fell from 82 to one and the handovers from 3,900 to 35, and the time stayed.
+
+- **The routers were the bottleneck of the bulk.** The logs had 26.7 million records. Each router handled 246,000 TCP segments a second for 6 s, against 83,000 before, and a quarter of its CPU time went into filling its queues.
+  A log of under 100 records took 2.3 s, and one of over 8,000 took 2.9, whichever controller had assigned it, and whenever. So they waited in one queue.
+- **Five slow machines were the tail.** One needed 25 s for its shards, and the same one was late in most stops afterwards.
+- **A quarter of a node's CPU time went into lists of threads.** A new coordinator asked all backups of all shards, and each decoded its copy twice.
+- **A write to Raft took 233 ms at the median,** and up to 1.3 s, against 5 to 15 ms before the load rose. A recovery has two, and each can wait for the build's previous one.
+- Replay, TLS handshakes and dials to dead peers were not prominent in the profiles of two nodes.
+
+## Changes
+
+| Change | Gain by itself |
+|---|---|
+| What a recovery reads is compressed | 4.1 times fewer bytes, on nine local nodes with the same traffic |
+| Images of up to 4 MiB are compressed once, and backups keep them so | 4.1 times fewer bytes there. Nearly every log sends its image to three backups after such a fault. |
+| The timeout of a read follows the round trip | With a round trip of 1 s a recovery reads one copy (`TestRecoveryReadsOneCopyOverACongestedPath`). Before, any above 200 ms started the read of a second. |
+| The first router delivers those reads itself | By calculation, one router in place of 1.8 for each byte. If its link to the backup is silently broken, the read waits 0.8 s more. |
+| Backups list threads only for an owner that is silent or late, and decode once | By calculation, a sixth of that work |
+
+My first timeout took the time since the first seal for the round trip. A seal that a partition had delayed then slowed the whole read, and the log's simulation failed. Responses now repeat the time of their request.
+
+## Not built
+
+| Design | Why not |
+|---|---|
+| A backup becomes the owner, and reads its own copy | All logs of a node share their backups. By calculation some survivors would get 35 shards, where the mean is 11. |
+| Direct links for the reads | Eleven handshakes for each node, over tunnels that delay the first packet to a new peer |
+| Reading the logs while their node is unreachable, 2 s before its verdict | It could hide the transfer, but not the two writes to Raft or the slow machines. The owner would have to be chosen early, also for nodes that return. |
