@@ -205,6 +205,21 @@ func drawAgentFault(isFailure bool) (faultKind, time.Duration) {
 	return drawElement(append(slices.Clone(agentFaults), agentKill)), rand.N(maxFailureDuration)
 }
 
+// checkAgentSuspension runs new builds until suspendAgent has checked one, unless a schedule has done that.
+func (d *driver) checkAgentSuspension() {
+	for counts[suspensionCheck] == 0 {
+		d.waitForHealthyPool()
+		d.build = launchBuild(d.pool, func(*pb.BuildStatus) {})
+		if d.build.startBuild(); d.build.agent != nil && !d.hasUndebuggedBuild {
+			d.build.pauseBuild()
+			d.suspendAgent()
+		}
+		d.finishBuild()
+	}
+}
+
+const suspensionCheck = "check: stop after a suspension of the client"
+
 // suspendAgent stops the build at some time around a suspension of its client, which may outlast the keepalive timeout of gRPC and is
 // followed by further faults of the client. Once they have ended, the client must confirm that stop.
 func (d *driver) suspendAgent() {
@@ -229,7 +244,7 @@ func (d *driver) suspendAgent() {
 		}
 		_ = sendRequest("refresh", b.refreshStop) // sendRequest has logged and counted any error.
 	}
-	counts["check: stop after a suspension of the client"]++
+	counts[suspensionCheck]++
 }
 
 // lacksOnlyAgent reports whether the build has a partial stop, in which every thread that is not on the client and every node is stopped.

@@ -94,6 +94,32 @@ func (d *driver) checkStopsBesideDepartures() {
 	d.activeFaults.Wait()
 }
 
+const (
+	handoverCheck = "check: revision of a handover"
+	// maxHandoverBuildCount is far more than the builds that end or have a partial stop before the departure.
+	maxHandoverBuildCount = 20
+)
+
+// checkHandoverInAStop makes the node of main leave during a stop of new builds, until checkHandover has compared two revisions.
+func (d *driver) checkHandoverInAStop() {
+	for buildCount := 0; counts[handoverCheck] == 0 && buildCount < maxHandoverBuildCount; buildCount++ {
+		d.waitForHealthyPool()
+		d.build = launchBuild(d.pool, func(*pb.BuildStatus) {})
+		b := d.build
+		b.startBuild()
+		b.waitUntil(kernel.DrawDuration(300*time.Millisecond), b.isStopped)
+		if b.pauseBuild(); b.isStopped() {
+			d.pool.isDepartureAlone = true
+			if thread, err := b.stop.revision.GetThread(uint32(ids.MainThread)); err == nil {
+				d.pool.injectFault(completeDeparture, d.pool.findMember(string(thread.Node)), 0)
+			}
+			d.pool.waitForMembers()
+			d.pool.isDepartureAlone = false
+		}
+		d.finishBuild()
+	}
+}
+
 // checkHandover compares revision with previous, which may be nil, while a departure is the only cause for a change of nodes.
 // The client agent has faults of its own, so its threads do not count.
 func (b *build) checkHandover(previous, revision *debugger.Stop) {
@@ -113,7 +139,7 @@ func (b *build) checkHandover(previous, revision *debugger.Stop) {
 	if previous == nil || !previous.GetSnapshot().Complete || previous.GetSnapshot().Epoch != revision.GetSnapshot().Epoch {
 		return
 	}
-	counts["check: revision of a handover"]++
+	counts[handoverCheck]++
 	if expected, actual := describeWithoutNodes(previous, unreachable), describeWithoutNodes(revision, unreachable); !slices.Equal(expected, actual) {
 		reportViolation("P1 handover changed a thread", "%q became %q", expected, actual)
 	}

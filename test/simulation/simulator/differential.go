@@ -26,7 +26,7 @@ import (
 
 const (
 	differentialPath = "workspace/differential.star"
-	// paddingThreadCount is the number of idle threads for each selector in a large build.
+	// paddingThreadCount is the number of idle threads for each selector in a large build. Large and small builds alternate by seed and schedule.
 	paddingThreadCount = 4
 )
 
@@ -75,7 +75,7 @@ func runComparedSession(p *pool, actionSeed uint64, hasFaults bool) []string {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	s := &comparedSession{pool: p, actions: rand.New(rand.NewPCG(actionSeed, 0)), hasFaults: hasFaults, changed: wakeup.NewSignal()}
-	submission := client.Submission{File: differentialPath, Params: map[string]string{"padding_count": strconv.Itoa(s.actions.IntN(2) * paddingThreadCount)}}
+	submission := client.Submission{File: differentialPath, Params: map[string]string{"padding_count": strconv.Itoa((int(*seed%2) + counts[report.Schedules]) % 2 * paddingThreadCount)}}
 	s.session = requireValue(debugger.LaunchBuild(ctx, p.client, submission, s.handleEvent, func(string) {}))
 	logEvent("BUILD %d, hasFaults = %t", s.session.GetBuild(), hasFaults)
 	requireSuccess(s.session.SetBreakpoints(ctx, debugger.Breakpoints{List: s.drawBreakpoints(), StopOnFailure: true}))

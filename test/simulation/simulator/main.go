@@ -49,6 +49,8 @@ func main() {
 	d.checkStopsWithoutFaults()
 	d.checkStopsBesideDepartures()
 	d.checkFailovers()
+	d.checkAgentSuspension()
+	d.checkHandoverInAStop()
 	d.checkStorms()
 	exitWithReport("")
 }
