@@ -85,6 +85,30 @@ Of seeds 1 to 300 at e7c09ac4, with 40 schedules each, two failed. After both ch
 
 For overtaken entries, a backup that keeps up to four early chunks was also built, and passed the tests of its package. It needs no new field or round trip, and covers images, but does not help after a loss. It was dropped for the other fix, which was ready first.
 
+## Counts that the simulation requires
+
+Every commit gives the seeds other schedules, so a required count that is left to chance fails some commits.
+
+| Count | Before | Change |
+|---|---|---|
+| A stop after a suspension of the client | 4 in 12 seeds, and once 0 | A seed without one ends with one; 16 of 16 seeds had it |
+| A revision of a handover | 7 in 12 seeds | Likewise, 16 of 16 |
+| A stop of over 32 shards | In 9 of 24 differential seeds, so about 2% of all runs of 8 had none | Large and small builds alternate by seed |
+
+## A second search
+
+The tests added since e8326789 ran at load averages of 90 to 380, while their Allstop processes got `SIGSTOP` for up to 150 ms.
+
+| Failure | Cause |
+|---|---|
+| `TestOnlySignalsToTheProcessAloneAreRelayed`, 2 of 400 runs | [The product](bugs/interrupt-relayed-twice.md), fixed |
+| `TestVectorRegisterHasItsUpperHalf`, in each run on an AMD host | [The product](bugs/vector-variable-has-wrong-upper-half.md), fixed |
+| `TestInPlaceFreezesDoNotDisturbTracers/strace/signal`, once | [K8](bugs/K8.md), open |
+| `Test200ProcessesThatHitTogetherGiveOneStop`, `TestCommandsProgressUnderFreezeCycles` and the cases of GDB in the previous test timed out or lost their nodes | Probably only the load on their four cores |
+| Several, in the first runs | The method. `cluster up` refuses a stopped controller, and a shell with job control sees the stop. Two others probably lost a member, which gets `SIGHUP` if it is stopped when its launcher exits. |
+
+`TestControllersCannotGatherInOneOfThreeZones` passed 30 of 30 runs, and `TestDeadlockAmong300Commands` its one run.
+
 ## Review of changed tests
 
 A model that had written none of these changes read them.
