@@ -93,7 +93,7 @@ Every commit gives the seeds other schedules, so a required count that is left t
 |---|---|---|
 | A stop after a suspension of the client | 4 in 12 seeds, and once 0 | A seed without one ends with one; 16 of 16 seeds had it |
 | A revision of a handover | 7 in 12 seeds | Likewise, 16 of 16 |
-| A stop of over 32 shards | In 9 of 24 differential seeds, so about 2% of all runs of 8 had none | Large and small builds alternate by seed |
+| A stop of over 32 shards | In 9 of 24 differential seeds, so about 2% of all runs of 8 had none | Large and small builds alternate by seed; 8 of 16 had it |
 
 ## A second search
 
