@@ -7,6 +7,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -74,7 +75,12 @@ func (r *largeRun) measureForm(ctx context.Context, form string) error {
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
 	p, buildDirectory := &r.project, filepath.Join(r.project.directory, "build")
-	slotCount, err := r.env.countSlots(ctx)
+	maxNodeCount := r.env.maxNodeCount
+	if form == "ninja" {
+		// This form does not pass --max-nodes, and so spreads over the whole pool.
+		maxNodeCount = math.MaxInt
+	}
+	slotCount, err := r.env.countSlots(ctx, maxNodeCount)
 	if err != nil {
 		return err
 	}

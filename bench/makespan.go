@@ -32,7 +32,7 @@ func defineMakespan(flags *flag.FlagSet) func(context.Context, *environment) err
 			return fmt.Errorf("--jobs is %d, expected at least one for each of the %d layers of --depth", *jobCount, *depth)
 		}
 		if *coreCount == 0 {
-			if *coreCount, err = env.countSlots(ctx); err != nil {
+			if *coreCount, err = env.countSlots(ctx, env.maxNodeCount); err != nil {
 				return err
 			}
 		}

@@ -35,7 +35,7 @@ func defineNinja(flags *flag.FlagSet) func(context.Context, *environment) error 
 	flags.StringVar(&project.ldflags, "ldflags", "", "linker flags")
 	repeatCount := defineRepeats(flags)
 	return func(ctx context.Context, env *environment) error {
-		slotCount, err := env.countSlots(ctx)
+		slotCount, err := env.countSlots(ctx, env.maxNodeCount)
 		if err != nil {
 			return err
 		}

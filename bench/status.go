@@ -26,10 +26,10 @@ func (e *environment) listLiveNodes(ctx context.Context) ([]nodeStatus, error) {
 	return slices.DeleteFunc(nodes, func(node nodeStatus) bool { return node.State != "alive" || node.Draining }), err
 }
 
-// countSlots returns the CPU slots of as many live nodes as one build may use.
-func (e *environment) countSlots(ctx context.Context) (slotCount int, err error) {
+// countSlots returns the CPU slots of up to maxNodeCount live nodes.
+func (e *environment) countSlots(ctx context.Context, maxNodeCount int) (slotCount int, err error) {
 	nodes, err := e.listLiveNodes(ctx)
-	for _, node := range nodes[:min(len(nodes), e.maxNodeCount)] {
+	for _, node := range nodes[:min(len(nodes), maxNodeCount)] {
 		slotCount += node.Slots
 	}
 	return slotCount, err
