@@ -30,6 +30,23 @@ Its host took 43% of the client machine's time, and in 10 s it twice started no 
 **The client now adds the edges that are in transit** (ff1807d94): the slots, times twice the measured dispatch latency, over the measured duration of commands. The sum is at most 3.25 times the slots.
 The wait for a slot is in neither figure, because more edges would lengthen it. With long commands or a near pool, the number stays as it was. Nodes order their queues by the same priority as the client.
 
+## Result
+
+At 6e37a5db6, on a new pool of 480 machines with five controllers and nine routers, **the build took 66.1 s, or 1.30 times its bound of 50.9 s, and the sum was right.** That is one run, without a debugger.
+The benchmark then counted only 300 nodes for its bound, which is corrected; the figure here is its 81.5 s for 600 slots, converted to 960.
+
+| Time | What happened |
+|---|---|
+| About 4 s | The client, before and after the build on the pool |
+| First 12 s of that build | Shards start, and each node fetches the headers. 700 to 950 of 960 slots are busy from the fourth second on. |
+| Until 58 s | 920 to 946 slots are busy, at 1,140 to 1,200 commands a second. A command takes 790 ms, and a thread 45 ms to get its hints. |
+| Last 4 s | The longest of the last compilations, and 651 links |
+
+Workers were 78% idle. The client used four of eight cores, 3.6 ms for each command, and the node of `main` 32% of its one. The coordinator's machine had 119,000 segments a second, at eleven times the earlier rate of commands.
+**The gain over 821248e33 is not that of the edges in transit alone:** this client's host took none of its time, and the commit has other changes too. 1,300 to 1,440 edges were in flight in the steady state, where 1,200 had been.
+
+In the first 6 s, 699 threads began waits of 4 to 19 s on 68 nodes, up to 35 on one, which left up to a quarter of the slots idle for some seconds. That looks like [placement-1](bugs/placement-1.md), which is not fixed.
+
 ## Each change's gain
 
 24 nodes with two slots and no dedicated router, on five cores of a shared host with load averages of 70 to 280. 1,500 commands have a bound of 22 to 24 s. The variants alternated, and every sum was right.
@@ -54,7 +71,7 @@ Loopback has no cost for a new connection, so `FetchPinned` gains no time here. 
 | A cheaper path through the client | Apart from that walk, its profile is flat: 2 ms for a cache hit, and 4.4 ms for a command on the machines. The scheduler's one goroutine has under a tenth of that. |
 | Content inside the answer to a lookup, which would halve the 500 KB that each node gets | At the relay's 40 MB/s, it would save under 3 s, by arithmetic. It would also send sources that a cache hit does not need. |
 
-Without dedicated routers, a link still connects to the holder of each input. [placement-1](bugs/placement-1.md) did not show in these runs, none of which had a debugger, and is not fixed.
+Without dedicated routers, a link still connects to the holder of each input.
 
 ## Tests
 
