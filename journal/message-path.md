@@ -99,6 +99,6 @@ Nothing reacts to slowness by sending more. A shard that gets no acknowledgement
 
 ## Details beyond the manual
 
-**Packets.** Each link writes at most one packet for each round trip, so more load makes packets larger, not more frequent.
+**Packets.** Each link writes at most one packet for each round trip, so more load makes packets larger, not more frequent. A node that several builds keep busy writes fewer, with [group commits](group-commits.md).
 
 **Control traffic.** Heartbeats and stops also have their own budget of packets, and no command has a higher priority than the agent.
