@@ -71,11 +71,8 @@ func (t *thread) wakeIfRunnable() {
 	case !t.task.MayStart():
 		t.task.DeferStart()
 	default:
-		if t.waker = t.host.waker; t.isInterrupted() || t.catchUp.isDiscarded {
-			t.task.WakeGoroutine(t.build.gate.AdmitsEnvelopes())
-		} else {
-			t.task.QueueWakeup(t.build.gate.AdmitsEnvelopes())
-		}
+		t.waker = t.host.waker
+		t.task.WakeGoroutine(t.build.gate.AdmitsEnvelopes())
 	}
 }
 
@@ -88,7 +85,7 @@ func (t *thread) enterSafePoint(next scheduler.Status) {
 	t.build.gate.AdvanceStop()
 }
 
-// ParkWaitingThreads implements gate.Host. It does for each such thread what waitUntil would do at this gate.
+// ParkWaitingThreads implements gate.Host. It does for each such thread what waitUntil would do at a closed gate.
 // On a saturated node, the report would otherwise wait until each of their goroutines has been scheduled.
 func (b *build) ParkWaitingThreads() {
 	for _, t := range b.threads {

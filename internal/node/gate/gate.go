@@ -63,7 +63,7 @@ type Host interface {
 	HasHitCandidates() bool
 	// CancelUnrelatedTurns ends the turns that threads have yet to begin, unless those threads may add a hit.
 	CancelUnrelatedTurns()
-	// ParkWaitingThreads parks the threads that have been woken, or wait for a permit, and that the present phase would stop at once.
+	// ParkWaitingThreads parks the threads that have been woken, or wait for a permit, and that the closed gate would stop at once.
 	ParkWaitingThreads()
 	// TrackUnreleasedEnvelopes returns a function that reports whether an envelope from before this call waits for the commit of its event log.
 	TrackUnreleasedEnvelopes() (isAnyUnreleased func() bool)
@@ -158,16 +158,16 @@ func (g *Gate) BlockStep() { g.sendStepBlocked(g.config.Participant.BlockStep())
 
 // setPhase puts the commands, the clock, the shards and the threads into the state that next requires.
 func (g *Gate) setPhase(next Phase) {
-	if g.phase = next; next == Closing || next == Closed {
-		g.config.Host.ParkWaitingThreads()
-	}
+	g.phase = next
 	g.config.Scheduler.SetStopProgress(next != Open, next == Closed)
 	if next == Open {
 		g.thawCommands()
 	} else if next != Coalescing {
 		g.config.Clock.StopClock()
 	}
-	g.config.Host.ApplyPhase(next)
+	if g.config.Host.ApplyPhase(next); next == Closed {
+		g.config.Host.ParkWaitingThreads()
+	}
 	if next == Stepping && g.config.Participant.GetStep().GetNative() != nil && g.cancelFreeze != nil {
 		g.cancelFreeze()
 		g.isFrozen, g.hasSteppingCommand = false, true

@@ -17,10 +17,10 @@ const maxStartingCount = 2048
 type Scheduler struct {
 	lock sync.Locker
 	pool *Pool
-	// A build has as many tickets as the pool has permits, and only a task with a ticket asks the pool for one. Builds thereby
-	// share the pool equally whatever their numbers of threads. ticketQueue also has stale entries, which are not isQueued.
-	freeTicketCount int
-	ticketQueue     []*Task
+	// permits admits as many tasks to the pool as that has permits, so that builds share it equally whatever
+	// their numbers of threads. An element is zero, unless a task has passed its permit of the pool to the next.
+	permits     chan permitGrant
+	waiterCount int
 	// stopping makes the waits for the pool urgent, and halted ends all waits.
 	stopping, halted latch
 
@@ -38,8 +38,11 @@ type Scheduler struct {
 
 // New returns a halted scheduler. Tasks release lock while they wait. memoryBudget bounds their reservations, in bytes.
 func New(lock sync.Locker, pool *Pool, memoryBudget int) *Scheduler {
-	s := &Scheduler{lock: lock, pool: pool, freeTicketCount: len(pool.permits), stopping: make(latch), halted: make(latch)}
+	s := &Scheduler{lock: lock, pool: pool, permits: make(chan permitGrant, len(pool.permits)), stopping: make(latch), halted: make(latch)}
 	s.reservations.memoryBudget = memoryBudget
+	for range pool.permits {
+		s.permits <- permitGrant{}
+	}
 	s.SetStopProgress(true, true)
 	s.measurementTime.Store(pool.readClock())
 	return s
@@ -49,9 +52,6 @@ func New(lock sync.Locker, pool *Pool, memoryBudget int) *Scheduler {
 // tasks go before those of builds that are not stopping. While isHalted is set, they do not queue at all.
 func (s *Scheduler) SetStopProgress(isStopping, isHalted bool) {
 	s.stopping.setClosed(isStopping)
-	if isHalted && !wakeup.IsClosed(s.halted) {
-		s.interruptTicketWaits()
-	}
 	s.halted.setClosed(isHalted)
 }
 
@@ -116,9 +116,8 @@ type Task struct {
 	run, retry func()
 
 	status Status
-	// wakeup has the goroutine check its status and its ticket again. It is nil until the goroutine exists.
+	// wakeup is nil until the goroutine exists.
 	wakeup                     wakeup.Signal
-	isQueued, hasTicket        bool
 	isFresh, hasPermit         bool
 	isBackground               bool
 	isStartPending, isStarting bool
@@ -151,6 +150,7 @@ func (t *Task) HasPermit() bool { return t.hasPermit }
 func (t *Task) WakeGoroutine(isFresh bool) {
 	t.LeaveSafePoint(isFresh)
 	if t.HasStarted() {
+		// The channel still has an element if the goroutine has not run since its previous wakeup.
 		t.wakeup.NotifyReceiver()
 		return
 	}
@@ -200,22 +200,26 @@ func (t *Task) DeferWakeup() { t.scheduler.deferred.AddTask(t) }
 // AwaitWakeup blocks the goroutine of a task that has entered Parked, without the lock.
 func (t *Task) AwaitWakeup() {
 	for t.isWaiting = true; t.status == Parked; {
-		// Another goroutine may have parked the task after it got its ticket.
-		t.ReleasePermit()
-		t.awaitSignal()
+		t.scheduler.lock.Unlock()
+		<-t.wakeup
+		t.scheduler.lock.Lock()
 	}
 	t.isWaiting = false
-}
-
-func (t *Task) awaitSignal() {
-	t.scheduler.lock.Unlock()
-	<-t.wakeup
-	t.scheduler.lock.Lock()
 }
 
 // IsWaitingToRun reports whether an active task has not left its safe point yet, because it waits for a processor or a permit.
 // Any goroutine may then call EnterSafePoint(Parked) for it, so that a stop need not wait until it is scheduled.
 func (t *Task) IsWaitingToRun() bool { return t.status == Active && t.isWaiting }
+
+// AcquirePermitAtSafePoint is AcquirePermit during which IsWaitingToRun is true. If the task is parked meanwhile,
+// it returns after the next wakeup, without a permit.
+func (t *Task) AcquirePermitAtSafePoint() {
+	t.isWaiting = true
+	if t.AcquirePermit(); t.status == Parked {
+		t.ReleasePermit()
+	}
+	t.AwaitWakeup()
+}
 
 // LeaveSafePoint makes the task active.
 func (t *Task) LeaveSafePoint(isFresh bool) {
@@ -226,7 +230,7 @@ func (t *Task) LeaveSafePoint(isFresh bool) {
 
 // EnterSafePoint gives an active task without a permit another status.
 func (t *Task) EnterSafePoint(next Status) {
-	t.status, t.isQueued = next, false
+	t.status = next
 	t.countActivity(-1)
 	t.SetFresh(false)
 	t.endStart()
@@ -257,6 +261,66 @@ func (t *Task) SetFresh(isFresh bool) {
 	if t.isFresh = isFresh && !t.isBackground; t.isFresh {
 		t.scheduler.freshCount++
 	}
+}
+
+// AcquirePermit waits, without the lock, until the task has a permit or the scheduler is halted.
+func (t *Task) AcquirePermit() {
+	s := t.scheduler
+	// A nil latch never closes.
+	getLatches := func() (stopping, halted latch) {
+		if t.isBackground {
+			return nil, nil
+		}
+		return s.stopping, s.halted
+	}
+	select {
+	case t.grant = <-s.permits:
+		t.hasPermit = true
+	default:
+		_, halted := getLatches()
+		t.grant, t.hasPermit = s.waitForPermit(halted)
+	}
+	if !t.hasPermit {
+		return
+	}
+	if t.grant.permit == nil {
+		t.grant = s.pool.tryAcquirePermit()
+	}
+	if t.grant.permit == nil {
+		stopping, halted := getLatches()
+		s.lock.Unlock()
+		grant := s.pool.waitForPermit(stopping, halted)
+		s.lock.Lock()
+		t.grant = grant
+	}
+	t.endStart()
+}
+
+func (s *Scheduler) waitForPermit(halted latch) (grant permitGrant, isAcquired bool) {
+	s.waiterCount++
+	s.lock.Unlock()
+	select {
+	case grant, isAcquired = <-s.permits:
+	case <-halted:
+	}
+	s.lock.Lock()
+	s.waiterCount--
+	return grant, isAcquired
+}
+
+// ReleasePermit returns false if the task had no permit.
+func (t *Task) ReleasePermit() bool {
+	if !t.hasPermit {
+		return false
+	}
+	s := t.scheduler
+	t.hasPermit = false
+	if t.grant.permit != nil {
+		s.busyTime.Add(s.pool.readClock() - t.grant.time)
+	}
+	hasUrgentSuccessor := s.waiterCount > 0 && wakeup.IsClosed(s.stopping) && !wakeup.IsClosed(s.halted)
+	s.permits <- s.pool.releasePermit(t.grant, hasUrgentSuccessor)
+	return true
 }
 
 // latch is a channel that can be opened again, by replacing it.

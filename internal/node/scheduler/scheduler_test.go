@@ -27,14 +27,11 @@ func TestStoppingBuildGoesFirstAndHaltedBuildDoesNotWait(t *testing.T) {
 		}
 		var returned []string
 		acquire := func(s *Scheduler, name string) (release func()) {
-			var task *Task
-			task = s.NewTask(func() {
-				mu.Lock()
-				defer mu.Unlock()
+			task := s.NewTask(nil, nil)
+			runLocked(func() {
 				task.AcquirePermit()
 				returned = append(returned, name)
-			}, nil)
-			runLocked(func() { task.WakeGoroutine(false) })
+			})
 			return func() { runLocked(func() { task.ReleasePermit() }) }
 		}
 		stopping := newBuild()
@@ -130,51 +127,5 @@ func TestTaskThatWaitsToRunIsParkedWithoutRunning(t *testing.T) {
 		require.Equal(t, 1, runCount)
 		runLocked(func() { task.WakeGoroutine(true) })
 		require.Equal(t, 2, runCount)
-	})
-}
-
-func TestQueuedWakeupsRunOneGoroutineForEachTicket(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var mu sync.Mutex
-		runLocked := func(function func()) {
-			mu.Lock()
-			function()
-			mu.Unlock()
-			synctest.Wait()
-		}
-		s, tasks := New(&mu, NewPool(1), 0), make([]*Task, 4)
-		s.SetStopProgress(false, false)
-		var wokenIndexes []int
-		for index := range tasks {
-			tasks[index] = s.NewTask(func() {
-				mu.Lock()
-				defer mu.Unlock()
-				tasks[index].EnterSafePoint(Parked)
-				tasks[index].AwaitWakeup()
-				wokenIndexes = append(wokenIndexes, index)
-				tasks[index].AcquirePermit()
-			}, nil)
-			runLocked(func() { tasks[index].WakeGoroutine(false) })
-		}
-		runLocked(func() {
-			for _, task := range tasks {
-				task.QueueWakeup(true)
-			}
-		})
-		require.Equal(t, []int{0}, wokenIndexes)
-		require.Equal(t, len(tasks), s.CountFreshTasks())
-
-		runLocked(func() {
-			tasks[1].EnterSafePoint(Parked)
-			tasks[0].ReleasePermit()
-		})
-		require.Equal(t, []int{0, 2}, wokenIndexes)
-		require.True(t, tasks[2].HasPermit())
-
-		runLocked(func() { s.SetStopProgress(true, true) })
-		require.Equal(t, []int{0, 2, 3}, wokenIndexes)
-		require.False(t, tasks[3].HasPermit())
-		runLocked(func() { tasks[1].QueueWakeup(false) })
-		require.Equal(t, []int{0, 2, 3, 1}, wokenIndexes)
 	})
 }
