@@ -26,6 +26,7 @@ func listMutants() map[string][]patch {
 		"clock-runs-during-stop":       {replaceText("allstop/internal/node/gate", "g.config.Clock.StopClock()", "")},
 		"sleep-ignores-running-time":   {replaceText("allstop/internal/node/buildclock", "addDelayNs(start.runningNs, delayNs)", "0")},
 		"round-until-deadline":         {replaceText(epoch, "f.needsRound(now) && f.hasRoundBudget(now)", "f.needsRound(now) && now.Before(f.budgetEnd)")},
+		"round-with-slow-node":         {replaceText(epoch, "roundTransitPercent = 250", "roundTransitPercent = 0")},
 		"stop-awaits-every-sleep":      {replaceText("allstop/internal/node", "alarm.IsRelevantToStop = t.isHitCandidate", "")},
 		"revision-before-save":         {replaceText(server, "stopped.Revision > 1", "false")},
 		"refresh-logs-late-lines":      {replaceText(server, "if o.frozenVersion != 0 {\n\t\treturn\n", "if false {\n\t\treturn\n")},

@@ -101,6 +101,18 @@ func TestUrgentFlushWritesToAllBackupsOnce(t *testing.T) {
 	require.Len(t, f.listReceivers(), 2)
 }
 
+func TestUrgentFlushPassesAFullWindow(t *testing.T) {
+	f := newWriterFixtureWithBackups("a", "b", "c")
+	for range windowFrameCount + 1 {
+		f.appendAndFlush(10)
+	}
+	primary := f.listPrimaries()[0]
+	require.Less(t, primary.entries.sent, f.getEndOffset())
+	f.flushUrgently()
+	f.advanceTime(f.now)
+	require.Equal(t, f.getEndOffset(), primary.entries.sent)
+}
+
 func TestScheduledFlushWaitsForItsGroupUnlessItIsExpedited(t *testing.T) {
 	c := startCluster(t)
 	service := c.owner.service

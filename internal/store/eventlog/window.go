@@ -11,6 +11,8 @@ const (
 	chunkSize = 128 << 10
 	// windowFrameCount also causes group commit: what is flushed while the window is full shares a frame.
 	windowFrameCount = 4
+	// urgentFrameCount replaces it while a stop waits for the stream, as long as the frames hold no more bytes than a full window.
+	urgentFrameCount = 32
 	// probeChunkSize replaces chunkSize after a timeout, so that a dead backup costs little traffic.
 	probeChunkSize = 8 << 10
 
@@ -32,6 +34,8 @@ type window struct {
 	timeoutCount int           // Since the last progress.
 	// extraTimeout is added to each retransmission timeout.
 	extraTimeout time.Duration
+	// isUrgent selects urgentFrameCount.
+	isUrgent bool
 	// rewound is what was in flight at the first of those timeouts.
 	rewound []sentChunk
 	// gapEnd is what had been sent at the last rewind for a gap.
@@ -49,6 +53,8 @@ func (w *window) takeChunk(now time.Duration, dueOffset, endOffset uint64) (star
 	frameLimit, sizeLimit := windowFrameCount, uint64(chunkSize)
 	if w.timeoutCount > 0 {
 		frameLimit, sizeLimit = 1, probeChunkSize
+	} else if w.isUrgent && w.sent-w.acknowledged <= (windowFrameCount-1)*chunkSize {
+		frameLimit = urgentFrameCount
 	}
 	if w.sent >= dueOffset || len(w.inFlight) >= frameLimit {
 		return 0, 0, false

@@ -278,7 +278,7 @@ func (m *writerMachine) sendEntries(now time.Duration, r *replica) {
 	if r.imageNumber < m.firstImageNumber || r.entries.sent < m.bufferOffset {
 		return // The backup continues from the image, once it has it.
 	}
-	for {
+	for r.entries.isUrgent = m.hasUrgentEntries() && r.entries.sent < m.urgentOffset; ; {
 		start, end, found := r.entries.takeChunk(now, m.dueOffset, m.getEndOffset())
 		if !found {
 			return

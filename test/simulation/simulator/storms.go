@@ -25,8 +25,8 @@ const (
 	pipelineThreadCount = 60
 	stormThreadCount    = 12
 	sleeperCount        = 24
-	// Each node's packets are delayed by minNodeDelay to maxNodeDelay.
-	minNodeDelay, maxNodeDelay = time.Millisecond, 4 * time.Millisecond
+	// Each node's packets are delayed by minNodeDelay to maxNodeDelay. slowNodeDelay is that of a machine whose reports are only just in time.
+	minNodeDelay, maxNodeDelay, slowNodeDelay = time.Millisecond, 4 * time.Millisecond, 40 * time.Millisecond
 )
 
 //go:embed storms.star
@@ -44,6 +44,8 @@ func (d *driver) checkStorms() {
 	if logEvent("STORMS took %v alone, and %v beside sleepers", alone, besideSleepers); besideSleepers > alone*3/2 {
 		reportViolation("P3 late stop", "storms took %v beside threads that cannot hit, expected at most 1.5 times the %v without them", besideSleepers, alone)
 	}
+	d.pool.setNodeDelay(drawElement(d.pool.nodes), slowNodeDelay)
+	d.pool.runStorms("pipeline", pipelineThreadCount, 0)
 }
 
 func (p *pool) setNodeDelay(node *member, delay time.Duration) {
