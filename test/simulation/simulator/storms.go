@@ -24,7 +24,9 @@ const (
 	// pipelineThreadCount is more than the delivery rounds of one stop can pass.
 	pipelineThreadCount = 60
 	stormThreadCount    = 12
-	sleeperCount        = 24
+	sleeperCount        = 96
+	// maxStormParkDuration is twice the window of coalescing. Computation takes no virtual time, so only a sleep can exceed it.
+	maxStormParkDuration = 4 * time.Millisecond
 	// Each node's packets are delayed by minNodeDelay to maxNodeDelay. slowNodeDelay is that of a machine whose reports are only just in time.
 	minNodeDelay, maxNodeDelay, slowNodeDelay = time.Millisecond, 4 * time.Millisecond, 40 * time.Millisecond
 )
@@ -40,10 +42,7 @@ func (d *driver) checkStorms() {
 		d.pool.setNodeDelay(node, minNodeDelay+rand.N(maxNodeDelay-minNodeDelay))
 	}
 	d.pool.runStorms("pipeline", pipelineThreadCount, 0)
-	alone, besideSleepers := d.pool.runStorms("storm", stormThreadCount, 0), d.pool.runStorms("storm", stormThreadCount, sleeperCount)
-	if logEvent("STORMS took %v alone, and %v beside sleepers", alone, besideSleepers); besideSleepers > alone*3/2 {
-		reportViolation("P3 late stop", "storms took %v beside threads that cannot hit, expected at most 1.5 times the %v without them", besideSleepers, alone)
-	}
+	d.pool.runStorms("storm", stormThreadCount, sleeperCount)
 	d.pool.setNodeDelay(drawElement(d.pool.nodes), slowNodeDelay)
 	d.pool.runStorms("pipeline", pipelineThreadCount, 0)
 }
@@ -54,8 +53,8 @@ func (p *pool) setNodeDelay(node *member, delay time.Duration) {
 	}
 }
 
-// runStorms returns the total time from the opening to the last report of stormStopCount stops at the line with marker.
-func (p *pool) runStorms(marker string, threadCount, sleeperCount int) (duration time.Duration) {
+// runStorms checks stormStopCount stops at the line with marker.
+func (p *pool) runStorms(marker string, threadCount, sleeperCount int) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	s := &comparedSession{pool: p, changed: wakeup.NewSignal()}
@@ -81,9 +80,10 @@ func (p *pool) runStorms(marker string, threadCount, sleeperCount int) (duration
 		if marker == "storm" && len(snapshot.Hits) != threadCount {
 			reportViolation("P1 split storm", "the stop has %d hits, expected %d: %v", len(snapshot.Hits), threadCount, snapshot.Timing)
 		}
+		if duration := time.Duration(snapshot.Timing.SlowestParkNs); marker == "storm" && duration > maxStormParkDuration {
+			reportViolation("P3 late stop", "a node has coalesced for %v beside threads that cannot hit, expected at most %v", duration, maxStormParkDuration)
+		}
 		counts["check: stop in a "+marker]++
-		duration += time.Duration(snapshot.Timing.LastReportNs)
 	}
 	requireValue(s.session.KillBuild(ctx))
-	return duration
 }

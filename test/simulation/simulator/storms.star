@@ -17,7 +17,7 @@ def poll_status():
 
 def send_progress(receiver, index):
     while True:
-        sleep_ms(TICK_MS + 1 + 6 * index)
+        sleep_ms(2 * TICK_MS + 7 * index)
         send_message(receiver, index)
 
 def drain_mailbox():
