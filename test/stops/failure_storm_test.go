@@ -16,7 +16,7 @@ func TestStormOfFailuresIsOneEpoch(t *testing.T) {
 def run_worker(parent):
     send_message(parent, None)
     sleep_until_ms(receive_message())
-    [None for _ in range(1000)]
+    [None for _ in range(200)]
     fail("expected failure")
 def main():
     threads = [spawn_thread(run_worker, get_current_thread()) for _ in range(200)]

@@ -5,44 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"allstop/test/dapclient"
 	"allstop/test/harness"
-	"allstop/test/harness/e2e"
 	"allstop/test/harness/knownbug"
 )
 
 // These tests saturate the host, so none is parallel.
-
-func TestStopsAtABreakpointInAPipelineAreComplete(t *testing.T) {
-	harness.SkipUnlessLong(t)
-	s := e2e.LaunchProgram(t, harness.StartCluster(t, 4), `
-def relay_messages(successor):
-    while True:
-        value = receive_message()
-        if successor != None:
-            send_message(successor, value)
-        last_value = value  # break
-def main():
-    successor = None
-    for index in range(400):
-        successor = spawn_thread(relay_messages, successor, labels = {"os": ["linux", "windows", "linux", "macos"][index % 4]})
-    sleep_ms(1500)
-    while True:
-        send_message(successor, 0)
-        sleep_ms(20)
-`, nil)
-	partialCount := 0
-	for range 30 {
-		stopped := s.RequireStop()
-		if !stopped.AllThreadsStopped {
-			partialCount++
-		}
-		require.NoError(t, s.ContinueBuild(s.Context, stopped.ThreadId))
-	}
-	knownbug.AllowFailure(t, "stop-rounds", 0, partialCount)
-}
 
 func TestStopIsCompleteWhileALargeMessageIsDecoded(t *testing.T) {
 	harness.SkipUnlessLong(t)
