@@ -42,6 +42,27 @@ That commit already had the new [lag verdicts](lag-verdicts.md), which were my f
 
 My first timeout took the time since the first seal for the round trip. A seal that a partition had delayed then slowed the whole read, and the log's simulation failed. Responses now repeat the time of their request.
 
+## After those changes
+
+One run on other machines, with all changes but the delivery by the first router, and with those to stops, packets and saturated nodes. It is not the gain of these changes alone: the fault also came
+15 s earlier, so the logs had 17.2 million records. The benchmark's time limit ended the builds before their results.
+
+| Phase | Half | 90% | The last, s |
+|---|---|---|---|
+| Nodes are declared dead | 3.2 | 3.7 | 4.0 |
+| 3,000 shards have new owners | 3.3 | 4.1 | 5.6 |
+| They are sealed, read and restored | 3.9 | 4.7 | 7.3 |
+| All shards of a build are active | 6.3 | 7.0 | 7.5 |
+| **Its next complete stop** | **6.7** | **7.5** | **7.6** |
+
+A log of under 100 records took 0.3 s, and one of over 8,000 took 0.6. A write to Raft took 60 ms at the median. Of the 303 stops from 11 s after the fault on, one was partial.
+
+**The target of 6 s is still missed.** A build waits for the last of its 100 shards, and 1% of the large ones took over 2 s, on a few slow machines that had been given up to 13 each.
+The rest of the tail began late: 19 nodes were called saturated between 3.6 and 4.9 s, which caused 635 handovers and 2,700 changes of backups, and such a change restarts a recovery.
+Lagging nodes therefore now keep their shards and backups while a build recovers (`TestLagMovesNothingUntilARecoveryHasEnded`). That change was not measured by itself.
+
+One live node was called isolated, and lost shards, because its three probe targets were all in the zone, and the partition reached it seconds before it reached the controllers. That is open.
+
 ## Not built
 
 | Design | Why not |

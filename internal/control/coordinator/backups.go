@@ -124,7 +124,7 @@ func (n nodeIndex) completeBackups(owner *pb.NodeStatus, present []*pb.Peer, pol
 		peers:   make([]*pb.Peer, 0, backupCount), domains: make([]membership.FailureDomains, 0, backupCount),
 	}
 	for _, peer := range present {
-		if node := n.findStatus(peer); isUsable(node) && peer.Name != owner.Record.Peer.Name && isAdmitted(node) {
+		if node := n.findStatus(peer); isUsable(node) && peer.Name != owner.Record.Peer.Name && (isAdmitted(node) || n.toleratesLag && isLagging(node)) {
 			set.addBackup(node.Record)
 		}
 	}

@@ -87,6 +87,9 @@ func (p *plan) evictShard(record *pb.Shard, owner *pb.NodeStatus) {
 	if owner.Impairment == nil || kind == pb.ImpairmentKind_IMPAIRMENT_KIND_MEMORY || mayBeCausedByShard && p.evictionCounts[key] >= maxEvictionCount {
 		return
 	}
+	if p.nodes.toleratesLag && isLagging(owner) {
+		return
+	}
 	successor := p.chooseOwner(selector)
 	if successor == nil || successor.Impairment != nil {
 		return

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -100,6 +101,22 @@ func TestHandoverOffALaggingNodeIsOptionalAndEndsWithTheLag(t *testing.T) {
 	pool.repairShards(false)
 	require.Nil(t, pool.shards[0].Handover)
 	require.Same(t, owner, pool.findNode(pool.shards[0].Current.Owner))
+}
+
+func TestLagMovesNothingUntilARecoveryHasEnded(t *testing.T) {
+	pool := newTestPool(8, 8)
+	pool.placeThreads(nil, 8)
+	pool.settleShards()
+	pool.findNode(pool.shards[0].Current.Owner).Health = healthDead
+	pool.repairShards(false)
+	backup := pool.findNode(pool.shards[0].Current.Backups[0])
+	backup.Impairment = &pb.Impairment{Kind: pb.ImpairmentKind_IMPAIRMENT_KIND_LAG}
+	require.Empty(t, pool.repairShards(false).changed)
+
+	pool.settleShards()
+	for _, record := range pool.shards {
+		require.False(t, slices.ContainsFunc(append(record.Current.Backups, record.Current.Owner), backup.Record.Peer.EqualVT), "shard %d", record.Id)
+	}
 }
 
 func TestBuildsThatLeaveANodeTogetherChooseDifferentOwners(t *testing.T) {

@@ -26,6 +26,8 @@ type nodeIndex struct {
 	listBackupKeys func() []backupKey
 	// getCensus is computed on first use too.
 	getCensus func() membership.Census
+	// toleratesLag is set while lagging nodes keep their shards and backups. They still get no new ones.
+	toleratesLag bool
 	// leastRisks caches the result of countRisks for the best backups of an owner with the given domains.
 	leastRisks map[membership.FailureDomains]int
 }

@@ -138,6 +138,8 @@ func (p *plan) repairShards(readyGenerations map[ids.Shard]uint32, isStopped boo
 	if p.now = now; p.waitsForController(now) {
 		return
 	}
+	// A recovery adds to the load of all nodes. Moves would compete with it, and a change of backups would restart it.
+	p.nodes.toleratesLag = slices.ContainsFunc(p.shards, p.isRecovering)
 	for _, record := range p.shards[findMainShard(p.shards):] {
 		current, changedCount := record.Current, len(p.changed)
 		if p.handleUnreadableLog(record, readyGenerations[ids.Shard(record.Id)], now) {
@@ -169,6 +171,12 @@ func (p *plan) repairShards(readyGenerations map[ids.Shard]uint32, isStopped boo
 			p.reassignShard(record, owner)
 		}
 	}
+}
+
+// isRecovering reports whether a live node is restoring the shard from the log of another.
+func (p *plan) isRecovering(record *pb.Shard) bool {
+	owner := record.Current.GetOwner()
+	return owner != nil && !owner.EqualVT(record.Active.GetOwner()) && !p.nodes.isSilent(owner) && !record.Current.IsCopy
 }
 
 func (p *plan) activateIfReady(record *pb.Shard, readyGeneration uint32) {
