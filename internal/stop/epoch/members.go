@@ -158,6 +158,9 @@ func (c *Coordinator) updateOwnership(shards []*pb.Shard) (handedOver []ids.Shar
 				ownership.firstGeneration = shard.Active.Generation
 			}
 			c.shards = append(c.shards, shardEntry{shardOwnership: ownership, firstUnbrokenGeneration: ownership.firstGeneration})
+			if inherited && c.takeover != nil {
+				c.takeover.inheritedOwners = append(c.takeover.inheritedOwners, ownership.owner)
+			}
 			if inherited && shard.Active != nil {
 				c.unlistedShards[ids.Shard(index)] = getNodeIncarnation(shard.Active.Owner)
 			}

@@ -92,6 +92,9 @@ func (c *Coordinator) publishFirstRevision(r *revision, hasCause bool, now time.
 	if r.Snapshot.StepCancelled {
 		c.emitNotice("This stop cancelled the step in progress.")
 	}
+	if s.isPrecautionary {
+		c.emitNotice("The coordinator has failed, and no node of the build could tell its successor whether the build was stopped. It stays stopped until you resume it.")
+	}
 	if !hasCause {
 		c.emitNotice("A thread on %s caused this stop, but that node has not confirmed it within %v.", s.requester.name, RequesterTimeout)
 	}

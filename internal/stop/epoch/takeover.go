@@ -19,6 +19,10 @@ type takeover struct {
 	statuses []*pb.GateStatus
 	// clocks holds the build clock of each node that has ever run.
 	clocks []probedClock
+	// inheritedOwners holds the owner of each shard at the start of the term.
+	inheritedOwners []nodeIncarnation
+	// hasConclusiveStatus is set once a node has answered that any complete stop of the predecessor would have included.
+	hasConclusiveStatus bool
 }
 
 type probedClock struct {
@@ -26,8 +30,18 @@ type probedClock struct {
 	status *pb.GateStatus
 }
 
+// mayLackStop reports whether the predecessor may have shown a stop that is in neither the saved state nor statuses.
+// A complete stop is shown before it is saved, so for a moment only its nodes know of it. A partial one is saved first.
+func (t *takeover) mayLackStop() bool { return len(t.inheritedOwners) > 0 && !t.hasConclusiveStatus }
+
 func (t *takeover) addStatus(m *member, status *pb.GateStatus, now time.Time) {
 	t.statuses = append(t.statuses, status)
+	if !t.hasConclusiveStatus {
+		// Raft may hold shards that the predecessor never applied, so an owner that has had no directive proves nothing,
+		// unless it has the first shard, without which no stop is complete.
+		shard := slices.Index(t.inheritedOwners, m.nodeIncarnation)
+		t.hasConclusiveStatus = shard == 0 || shard > 0 && status.Mode != pb.Mode_MODE_UNSPECIFIED
+	}
 	if status.RunCount == 0 || m.isClient() {
 		return
 	}
@@ -139,7 +153,7 @@ func (c *Coordinator) finishProbingIfAnswered(now time.Time) {
 // finishProbing stops the build in this term if an epoch or step may be open, and otherwise lets it run.
 // A node that has not answered stays as it is until it does.
 func (c *Coordinator) finishProbing(now time.Time) {
-	statuses, record := c.takeover.statuses, c.config.State.Stop
+	statuses, record, mayLackStop := c.takeover.statuses, c.config.State.Stop, c.takeover.mayLackStop()
 	endedEpoch := c.resumedEpoch
 	for _, status := range statuses {
 		c.started = c.started || status.RunCount > 0
@@ -168,7 +182,8 @@ func (c *Coordinator) finishProbing(now time.Time) {
 			s.stepCancelled = s.stepCancelled || status.HasStep && status.Epoch > record.GetEpoch()
 		}
 	}
-	if interrupted && c.isDebugged() {
+	s.isPrecautionary = !interrupted && mayLackStop
+	if (interrupted || s.isPrecautionary) && c.isDebugged() {
 		c.openEpoch(s, now)
 		return
 	}
