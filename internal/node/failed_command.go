@@ -65,12 +65,6 @@ func preservesFailedJob(request *pb.Request) bool {
 	return false
 }
 
-// isReleasingLastJob reports whether the thread waits in releaseFailedJob after its function has ended. No position
-// describes that, so a stop shows the logged one, as it would after a change of the node.
-func (t *thread) isReleasingLastJob() bool {
-	return t.storedState == stateLive && !t.isInterpreting && t.activity == pb.Activity_ACTIVITY_COMMAND && t.image.Position != nil
-}
-
 // releaseFailedJob returns nil or errInterrupted.
 func (t *thread) releaseFailedJob(hasThreadFailed bool) error {
 	job, executor := t.failedJob, t.build.executor

@@ -69,7 +69,7 @@ func (b *build) answerQuery(query *pb.Query, respond func(*pb.NodeResponse), ret
 		t.deferRequest(retry)
 	case t.storedState == stateCatchingUp:
 		refuse("has no variables, because it is about to end, restart or change its node before it has replayed its history")
-	case t.isReleasingLastJob():
+	case t.hasFunctionEnded():
 		refuse("has no variables, because its function has ended")
 	case !t.hasCurrentStack():
 		refuse("has not started")

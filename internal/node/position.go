@@ -39,18 +39,38 @@ func (t *thread) recordPositionIn(activity pb.Activity) {
 	}
 }
 
+// hasFunctionEnded reports whether the thread waits after its function has ended: for the processes of its last command, the sync of
+// the build's result or a spill. No position describes that, so a stop shows the logged one, as it would after a change of the node.
+// A failure at the return is shown with the frame that has returned.
+func (t *thread) hasFunctionEnded() bool {
+	return t.storedState == stateLive && !t.isInterpreting && t.activity != pb.Activity_ACTIVITY_FAILED && t.image.Position != nil
+}
+
+func (t *thread) isSyncingResult() bool {
+	return t.hasFunctionEnded() && t.activity == pb.Activity_ACTIVITY_ARTIFACT
+}
+
 // recordPosition makes a replay of t end at its present safe point, if it is at one.
 func (t *thread) recordPosition() {
 	switch {
 	case t.isAtLoggedPosition():
 		if t.build.replays.setAwaited(t, false); mayCompleteStatement(t.image) {
-			record := &pb.PositionRecord{Position: t.image.Position, Wait: &pb.ThreadWait{Activity: pb.Activity_ACTIVITY_CODE}}
-			t.host.applyEffects(t.host.shard.RecordPosition(t.id, record))
+			t.recordActivity(pb.Activity_ACTIVITY_CODE)
+		}
+	case t.isSyncingResult():
+		if t.image.Wait.GetActivity() != t.activity {
+			t.recordActivity(t.activity)
 		}
 	case !t.isPositionRecorded && t.task.GetStatus() != scheduler.Active:
 		t.recordPositionIn(t.activity)
 		t.isPositionRecorded = true
 	}
+}
+
+// recordActivity logs activity as the thread's wait at its logged position.
+func (t *thread) recordActivity(activity pb.Activity) {
+	record := &pb.PositionRecord{Position: t.image.Position, Wait: &pb.ThreadWait{Activity: activity}}
+	t.host.applyEffects(t.host.shard.RecordPosition(t.id, record))
 }
 
 // mayCompleteStatement reports whether a replay may go on to the next statement, because only a call has logged the position of thread.

@@ -67,8 +67,10 @@ func (t *thread) describeStack(report *pb.ThreadReport) {
 	case stackFromLog:
 		t.describePosition(report)
 	case stackFromInterpreter:
-		if t.isReleasingLastJob() {
-			t.describePosition(report)
+		if t.hasFunctionEnded() {
+			if t.describePosition(report); t.isSyncingResult() {
+				report.Activity = t.activity
+			}
 			break
 		}
 		report.Frames, report.Blocked, report.WaitsForSlot, report.WaitsFor = t.getFrames(), t.isBlocked, t.waitsForSlot(), t.listAwaitedThreads()
@@ -106,7 +108,7 @@ func (t *thread) hasUnconfirmedCommand() bool {
 func (t *thread) getFrames() []uint32 {
 	if len(t.frames) == 0 && t.interpreter != nil {
 		if t.frames = t.interpreter.AppendFrames(t.frames); len(t.frames) == 0 {
-			// The thread is between two runs of the interpreter, such as main while its result is synced.
+			// The thread is between two runs of the interpreter, and has logged no position.
 			function := t.getEntry().Function
 			t.frames = append(t.frames, function, t.build.source.Functions[function].Line)
 		}

@@ -7,9 +7,10 @@ Tier 2. Status: fixed
 **Symptom.** A stop showed a thread in a command, at the first line of its function. After a handover in the same stop it was in code, at its last call.
 
 **Cause.** Its last command had timed out, and its function had returned. The thread was waiting for the end of that command's processes, without an interpreter, and the log has no position for that.
+Reading showed the same gap while `main` syncs its result, and while a thread that has returned waits for a spill.
 
-**Fix.** Such a thread is shown at its logged position, and a request for its variables says that its function has ended.
+**Fix.** A thread whose function has ended is shown at its logged position, whatever it waits for, and a request for its variables says that its function has ended. The sync of the result stays its activity, which the log gets.
 
-**Test.** `TestThreadThatReleasesItsLastCommandIsAtItsLoggedPosition` in internal/node, and the simulation's check "handover changed a thread".
+**Test.** `TestThreadThatReleasesItsLastCommandIsAtItsLoggedPosition` and `TestHandoverDoesNotChangeAThreadWhoseFunctionHasEnded` in internal/node, and the simulation's check "handover changed a thread".
 
-**Cost.** None. From reading, `main` has the same gap while its result is synced; that was neither reproduced nor changed.
+**Cost.** None. The sync and the spill were shown only by the unit test.
