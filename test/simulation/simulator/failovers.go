@@ -22,16 +22,19 @@ func (d *driver) checkFailovers() {
 	}
 	for _, runScenario := range scenarios {
 		d.waitForHealthyPool()
-		var coordinator *member
-		d.build = launchBuild(d.pool, func(*pb.BuildStatus) {})
-		retryUntilSuccess("the request for the status", func(ctx context.Context) error {
-			status, err := d.pool.client.GetBuild(ctx, d.build.id)
-			coordinator = d.pool.findMember(status.GetCoordinator())
-			return err
-		})
-		runScenario(coordinator)
+		runScenario(d.launchBuildAndFindCoordinator())
 		d.finishBuild()
 	}
+}
+
+func (d *driver) launchBuildAndFindCoordinator() (coordinator *member) {
+	d.build = launchBuild(d.pool, func(*pb.BuildStatus) {})
+	retryUntilSuccess("the request for the status", func(ctx context.Context) error {
+		status, err := d.pool.client.GetBuild(ctx, d.build.id)
+		coordinator = d.pool.findMember(status.GetCoordinator())
+		return err
+	})
+	return coordinator
 }
 
 func (d *driver) waitForHealthyPool() {

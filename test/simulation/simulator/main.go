@@ -51,6 +51,7 @@ func main() {
 	d.checkFailovers()
 	d.checkAgentSuspension()
 	d.checkHandoverInAStop()
+	d.checkUnsavedStop()
 	d.checkStorms()
 	exitWithReport("")
 }
