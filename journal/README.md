@@ -69,6 +69,10 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [directive-pacing](directive-pacing.md) | The packets of a stop, and a budget of its own |
 | [slow-nodes](slow-nodes.md) | Why nodes are late, leaving them, and replay during a stop |
 | [late-reports](late-reports.md) | Every report of 2,500 stops on 300 machines, split by phase, and four remedies that gained nothing |
+| [stops-at-full-size](stops-at-full-size.md) | What made stops partial on 480 machines, the changes against that, and what is left |
+| [report-timing](report-timing.md) | How a late report records its cause |
+| [lag-verdicts](lag-verdicts.md) | A node is blamed only for its own delay |
+| [saturated-nodes](saturated-nodes.md) | Leaving a machine that cannot carry its share |
 | [cold-attach](cold-attach.md) | Where an attach spends its time while 40 builds start, and finding a coordinator without Raft |
 | [idle-level](idle-level.md) | What a member keeps after its load has ended |
 | [debug-state-copies](debug-state-copies.md) | Resumes and breakpoints during a Raft election |
@@ -86,6 +90,8 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [link-transport](link-transport.md) | Framed TLS against gRPC streams |
 | [peer-layer](peer-layer.md) | One way to reach a node, and what the simulation found in it |
 | [pool-traffic](pool-traffic.md) | The traffic of `bench pool`, overload under CPU quotas, and profiles of daemons |
+| [group-commits](group-commits.md) | The packets of a busy node, and committing its logs together |
+| [zone-at-peak-load](zone-at-peak-load.md) | What the recovery of a zone waits for in a full pool |
 | [overload](overload.md) | The collapse on 600 machines |
 | [controller-replication](controller-replication.md) | Raft, and controllers with empty or old disks |
 | [failure-detection](failure-detection.md) | Heartbeats, and when a node counts as dead |
@@ -182,6 +188,7 @@ These describe designs that have been replaced. Their measurements explain why.
 | [preloaded-library](preloaded-library.md) | Recording lookups inside the compiler: its gain, and why it was removed | [recording-cost](recording-cost.md) |
 | [action-cache](action-cache.md) | Keys, dependencies and storage of cached results | [shared-cache](shared-cache.md), for Ninja edges; the rest stands |
 | [artifact-routes](artifact-routes.md) | Tunnels, proofs of absence, and the load on a holder | [peer-layer](peer-layer.md), for the choice of a path; the rest stands |
+| [slow-outliers](slow-outliers.md) | Leaving the slowest machines by the rank of their reports | [lag-verdicts](lag-verdicts.md) and [saturated-nodes](saturated-nodes.md) |
 | [packets](packets.md) | The cost of a message on a busy node | [message-path](message-path.md) |
 | [grid](grid.md) | Aggregating scattered messages, and the Pool at its full rate | [message-path](message-path.md) |
 | [fan-out](fan-out.md) | Flat against tree fan-out | The flat broadcast of [directive-pacing](directive-pacing.md) |
@@ -226,7 +233,6 @@ These describe designs that have been replaced. Their measurements explain why.
 | [instruction-lengths](instruction-lengths.md) | Why a breakpoint executes no instruction of uncertain length |
 | [staged-sources](staged-sources.md) | Which source a native breakpoint means |
 | [stop-packets](stop-packets.md) | Fewer packets and goroutines in a stop |
-| [slow-outliers](slow-outliers.md) | Leaving the slowest machines |
 | [turns-in-steps](turns-in-steps.md) | What decides that hits share a stop |
 | [output-backups](output-backups.md) | A command returns once its outputs have a backup |
 | [sufficient-holders](sufficient-holders.md) | One test of whether a set of copies survives every tolerated failure |
@@ -245,4 +251,5 @@ These describe designs that have been replaced. Their measurements explain why.
 | [distant-engineer](distant-engineer.md) | The round trips of a debugger and of a build at 150 ms |
 | [listing-cost](listing-cost.md) | What a listing of stacks waits for: native frames, not JSON |
 | [large-builds](large-builds.md) | A build of 65,000 commands: the benchmark, and what saturates first |
+| [ninja-on-480-machines](ninja-on-480-machines.md) | What the Ninja form of that build waited for |
 | [earlier-figures](earlier-figures.md) | Measurements that the manual no longer has |
