@@ -146,6 +146,17 @@ func (s *poolSession) requestPause(ctx context.Context) error {
 	return s.client.CallAdapter(ctx, "pause", dapclient.Object{"threadId": mainThreadID}, nil)
 }
 
+// requestContinue first discards further announcements of the present stop. A failover makes one under a later epoch, which would pass for the next stop.
+func (s *poolSession) requestContinue(ctx context.Context, stopped dapclient.Stopped) error {
+	for _, event := range s.client.TakeEvents("stopped") {
+		if err := json.Unmarshal(event.Body, &stopped); err != nil {
+			return err
+		}
+		s.lastEpoch = max(s.lastEpoch, stopped.Epoch)
+	}
+	return s.client.ContinueBuild(ctx, stopped.ThreadId)
+}
+
 func (s *poolSession) pauseBuild(ctx context.Context) error {
 	stopped, err := s.measureStop(ctx, pauseLabel, s.requestPause)
 	if err != nil {
@@ -163,7 +174,7 @@ func (s *poolSession) stopAtBreakpoints(ctx context.Context) error {
 	if err := s.editBreakpoints(ctx, immediateMarker); err != nil {
 		return err
 	}
-	stopped, err = s.measureStop(ctx, continueLabel, func(ctx context.Context) error { return s.client.ContinueBuild(ctx, stopped.ThreadId) })
+	stopped, err = s.measureStop(ctx, continueLabel, func(ctx context.Context) error { return s.requestContinue(ctx, stopped) })
 	if err != nil {
 		return err
 	}
@@ -181,7 +192,7 @@ func (s *poolSession) editBreakpoints(ctx context.Context, markers ...string) er
 
 func (s *poolSession) resumeBuild(ctx context.Context, stopped dapclient.Stopped) error {
 	s.client.TakeEvents("output", "continued")
-	return s.runOperation(ctx, resumeLabel, func(ctx context.Context) error { return s.client.ContinueBuild(ctx, stopped.ThreadId) })
+	return s.runOperation(ctx, resumeLabel, func(ctx context.Context) error { return s.requestContinue(ctx, stopped) })
 }
 
 // requestStop calls request, and returns the stop that it causes with the time from which its latency counts. A stop that does not come is a miss.
