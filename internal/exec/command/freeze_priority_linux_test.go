@@ -39,6 +39,6 @@ func TestFreezeRunsAheadOfTheOtherWorkOfTheAgent(t *testing.T) {
 	require.Len(t, recorder.niceValues, 2)
 	for tid, nice := range recorder.niceValues {
 		require.Equal(t, kernel.BoostNice, nice)
-		require.Equal(t, kernel.AgentNice, kernel.ReadNice(tid))
+		waitUntil(t, "the end of the boost", func() bool { return kernel.ReadNice(tid) == kernel.AgentNice })
 	}
 }

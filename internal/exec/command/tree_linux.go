@@ -314,15 +314,8 @@ func (t *supervisedTree) freezeProcesses(thawed, killed <-chan struct{}, confirm
 		defer boost.RestorePriorities(t.supervisor.process.Process.Pid, t.platform.isInPlace)
 		follower.AwaitConcurrentHits(thawed, boost.RaisePriorities)
 	}
-	// The goroutines that confirm wakes can then run on this thread, as soon as the caller blocks.
-	if t.waitUntilFrozen(thawed, killed) {
-		confirm()
-	}
-}
-
-// waitUntilFrozen returns false if the freeze is abandoned. All threads that it needs run ahead of the agent's other work,
-// since on a saturated CPU each of its steps would otherwise wait for a round of the run queue.
-func (t *supervisedTree) waitUntilFrozen(thawed, killed <-chan struct{}) bool {
+	// On a saturated CPU, each step of the freeze would otherwise wait for a round of the run queue.
+	// The boost ends after confirm, because the kernel then deschedules the thread for the time that it has gained.
 	defer kernel.BoostGoroutine()()
 	defer kernel.BoostThread(t.tracer.GetThreadID())()
 	t.tracer.HoldStops()
@@ -332,7 +325,8 @@ func (t *supervisedTree) waitUntilFrozen(thawed, killed <-chan struct{}) bool {
 	for startTime := time.Now(); ; {
 		isFrozen, tids, err := t.supervisor.freezer.advanceFreeze(t.tracer)
 		if isFrozen {
-			return true
+			confirm()
+			return
 		}
 		if err != nil && !hasLogged {
 			slog.Warn("cannot freeze a command", "directory", t.directory, "error", err)
@@ -343,7 +337,7 @@ func (t *supervisedTree) waitUntilFrozen(thawed, killed <-chan struct{}) bool {
 		kernel.SleepBetweenPolls(elapsed)
 		isAbandoned := wakeup.IsClosed(thawed) && (!boost.IsActive() || elapsed > kernel.BoostCompletionTimeout)
 		if isAbandoned || wakeup.IsClosed(killed) || len(t.exit) > 0 {
-			return false
+			return
 		}
 	}
 }

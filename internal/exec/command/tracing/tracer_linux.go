@@ -134,7 +134,7 @@ var disableWakeupRestart = sync.OnceFunc(func() {
 // SubmitOperation never blocks. The channel closes once the tracer's thread has run operation, or at once after close.
 func (t *Tracer) SubmitOperation(operation func()) <-chan struct{} {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	defer t.unlockAndWakeThread()
 	return t.submitOperationLocked(operation)
 }
 
@@ -157,9 +157,16 @@ func (t *Tracer) submitOperationLocked(operation func()) <-chan struct{} {
 		repetition.Stop()
 		close(done)
 	})
-	t.hasOperations.NotifyReceiver()
-	_ = unix.Tgkill(os.Getpid(), tid, wakeupSignal)
 	return done
+}
+
+// unlockAndWakeThread releases the mutex after submitOperationLocked. It does so first, because the tracer's thread may preempt the caller.
+func (t *Tracer) unlockAndWakeThread() {
+	thread, hasOperations := t.thread, len(t.operations) > 0
+	if t.mutex.Unlock(); hasOperations {
+		t.hasOperations.NotifyReceiver()
+		_ = unix.Tgkill(os.Getpid(), thread.TID, wakeupSignal)
+	}
 }
 
 // GetThreadID returns the thread that makes the calls of ptrace, or 0 before the first operation.
@@ -343,7 +350,7 @@ func (t *Tracer) HoldStops() {
 // ReleaseStops undoes one HoldStops. It returns a channel that closes once endStops has run, or nil if no thread is stopped.
 func (t *Tracer) ReleaseStops() <-chan struct{} {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	defer t.unlockAndWakeThread()
 	if t.holdCount--; len(t.stops) == 0 {
 		return nil
 	}
@@ -355,7 +362,7 @@ func (t *Tracer) ReleaseStops() <-chan struct{} {
 // been lent, or for which it returns true, is not seized, and is recorded as untraceable.
 func (t *Tracer) InterruptThreads(tids []int, isExcluded func(tid int) bool) (done <-chan struct{}) {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	defer t.unlockAndWakeThread()
 	interruptResults := t.interruptResults
 	return t.submitOperationLocked(func() {
 		t.transfers.recordFreeze()
@@ -444,7 +451,7 @@ func (t *Tracer) DetachThreads(isSelected func(tid int) bool) {
 // Close kills the threads of the command that are still traced.
 func (t *Tracer) Close() {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	defer t.unlockAndWakeThread()
 	if t.thread != nil {
 		t.submitOperationLocked(func() {})
 	}
