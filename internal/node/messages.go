@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"log/slog"
 
 	"allstop/internal/base/ids"
@@ -23,6 +24,9 @@ const maxUnknownShardCount = 4096
 
 // minReservedMessageSize is the size from which receive_message reserves memory for a message.
 const minReservedMessageSize = 2 << 20
+
+// minPreparedMessageSize is the size from which a message is decoded at a safe point. That takes more than a thread's turn in a stop.
+const minPreparedMessageSize = 1 << 20
 
 // waitToSend waits for credit and for the gate. performCall then records the call, which sends the message.
 func (t *threadRun) waitToSend(request *pb.SendRequest) error {
@@ -120,6 +124,11 @@ func (t *threadRun) waitToReceive(timeoutNs int64, call *pb.CallRecord) error {
 	if err == nil && len(t.image.Mailbox) > 0 && len(t.image.Mailbox[0].Value.GetData()) >= minReservedMessageSize {
 		// Once the message has left the mailbox, the thread cannot wait for memory at a safe point.
 		err = t.reserveMemory(pb.Activity_ACTIVITY_RECEIVE, len(t.image.Mailbox[0].Value.GetData()))
+	}
+	if err == nil && len(t.image.Mailbox) > 0 && len(t.image.Mailbox[0].Value.GetData()) >= minPreparedMessageSize {
+		// Once the message has left the mailbox, a stop would wait for its decoding.
+		message := t.image.Mailbox[0].Value
+		err = t.runIndependentOperation(pb.Activity_ACTIVITY_RECEIVE, func(ctx context.Context) error { return t.interpreter.PrepareMessage(ctx, message) })
 	}
 	if err == nil && len(t.image.Mailbox) == 0 {
 		t.countPoll()

@@ -2,6 +2,7 @@ package interpreter
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -89,6 +90,8 @@ type Thread struct {
 	request *pb.Request
 	// assignmentEndStep is the step count up to which the present statement counts as assigning the result of its last call, or 0.
 	assignmentEndStep uint64
+	// preparedMessage is the argument of PrepareMessage until that message is received, and otherwise nil.
+	preparedMessage *pb.Value
 	// awaitedThreads is the last argument of wait_any_thread, if that was a list or tuple.
 	awaitedThreads []value.Thread
 
@@ -220,10 +223,28 @@ const maxAssignmentSteps = 16384
 
 func (t *Thread) beginAssignment() { t.assignmentEndStep = t.meter.GetStepCount() + maxAssignmentSteps }
 
+// PrepareMessage decodes the message that the pending call of receive_message is about to return, while that is still in the mailbox.
+// It must run on the thread's goroutine, and leaves the thread at its safe point. Its only error is that of ctx.
+func (t *Thread) PrepareMessage(ctx context.Context, encoded *pb.Value) error {
+	err := t.meter.DeferValue(ctx, func(meter value.Meter) (starlark.Value, error) {
+		codec := t.program.newCodec(t.meter)
+		codec.Meter = meter
+		return codec.DecodeValue(encoded)
+	})
+	if err == nil {
+		t.preparedMessage = encoded
+	}
+	return err
+}
+
 // decodeMessage is a part of the message's assignment, whatever its size, because the cut no longer lists it as pending.
 func (t *Thread) decodeMessage(encoded *pb.Value) (starlark.Value, error) {
 	t.assignmentEndStep = math.MaxUint64
 	defer t.beginAssignment()
+	prepared := t.preparedMessage
+	if t.preparedMessage = nil; prepared == encoded {
+		return t.meter.TakeDeferredValue()
+	}
 	return t.program.newCodec(t.meter).DecodeValue(encoded)
 }
 

@@ -132,7 +132,9 @@ func (m *Meter) ChargeBuffer(size int) error {
 func (m *Meter) ReleaseBuffer() { m.memory.bufferSize = 0 }
 
 // GetBufferSize returns the size of the unfinished result of a builtin, which ListRoots does not find.
-func (m *Meter) GetBufferSize() int { return m.memory.bufferSize + m.memory.sortSize }
+func (m *Meter) GetBufferSize() int {
+	return m.memory.bufferSize + m.memory.sortSize + m.deferred.Load().getSize()
+}
 
 // MarkMemoryExceeded notes that the execution fails for its memory.
 func (m *Meter) MarkMemoryExceeded() { m.memory.isExceeded = true }
@@ -152,6 +154,7 @@ func (m *Meter) GetAnnouncedSize() int { return m.announcedSize }
 func (m *Meter) ReleaseMemory() {
 	m.retainedFrames, m.memory.elements, m.memory.dicts, m.operand.value = nil, nil, nil, nil
 	m.keyChanges, m.memory.texts, m.memory.tuples = KeyChanges{}, arrayTracker[byte]{}, arrayTracker[starlark.Value]{}
+	m.deferred.Store(nil)
 	if m.memory.isExceeded {
 		go debug.FreeOSMemory()
 	}

@@ -89,6 +89,8 @@ type Meter struct {
 	requestedSize  atomic.Int64
 	// operationDone is nil, or is closed at the end of the last long operation.
 	operationDone chan struct{}
+	// deferred is nil except from DeferValue to TakeDeferredValue.
+	deferred atomic.Pointer[deferredValue]
 	// isLookingUp is set during RunLookup.
 	isLookingUp bool
 	// isOperationAbandoned is set once the execution no longer waits for that operation.

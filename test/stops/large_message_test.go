@@ -1,16 +1,14 @@
 package stops_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"allstop/test/dapclient"
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
-
-// These tests saturate the host, so none is parallel.
 
 func TestStopIsCompleteWhileALargeMessageIsDecoded(t *testing.T) {
 	harness.SkipUnlessLong(t)
@@ -30,5 +28,5 @@ def main():
 		outcomes = append(outcomes, harness.DecodeJSON[dapclient.Snapshot](t, cluster.RunAllstop("pause", build, "--json").RequireSuccess(t)).Complete)
 		cluster.RunAllstop("resume", build).RequireSuccess(t)
 	}
-	knownbug.AllowFailure(t, "K24", false, slices.Contains(outcomes, false))
+	require.NotContains(t, outcomes, false)
 }
