@@ -17,6 +17,7 @@ Without one it stops the build, and a notice says why. An owner without a direct
 | Probe until the silent nodes are declared dead | The debugger would show their threads as stopped for more than 5 s, and a dead node still leaves the question open. |
 | Ask the returning debugger what it shows | It may be suspended, and there may be several. |
 
-**Test.** `unsaved_stop_test.go` in internal/stop/epoch, and `checkUnsavedStop` at the end of each seed of the simulation.
+**Test.** `unsaved_stop_test.go` in internal/stop/epoch, and `checkUnsavedStop` at the end of each seed of the simulation. Without the fix, 6 of 12 seeds failed there.
 
 **Cost.** Nothing in a stop. A running build with a debugger stops without a hit if its coordinator fails while all its nodes are lost or silent for 1 s: to the successor, the two cases look alike.
+The successor cannot prove that nothing ran, so its stop has a new epoch, and the debugger may get `running` just before it.

@@ -28,6 +28,7 @@ func listMutants() map[string][]patch {
 		"round-until-deadline":         {replaceText(epoch, "f.needsRound(now) && f.hasRoundBudget(now)", "f.needsRound(now) && now.Before(f.budgetEnd)")},
 		"round-with-slow-node":         {replaceText(epoch, "roundTransitPercent = 250", "roundTransitPercent = 0")},
 		"stop-awaits-every-sleep":      {replaceText("allstop/internal/node", "alarm.IsRelevantToStop = t.isHitCandidate", "")},
+		"unsaved-stop-is-resumed":      {replaceText(epoch, "s.isPrecautionary = !interrupted && mayLackStop", "_ = mayLackStop")},
 		"revision-before-save":         {replaceText(server, "stopped.Revision > 1", "false")},
 		"refresh-logs-late-lines":      {replaceText(server, "if o.frozenVersion != 0 {\n\t\treturn\n", "if false {\n\t\treturn\n")},
 		"successor-logs-late-lines":    {replaceText(server, "!s.ContinuesSavedStop()", "true")},
