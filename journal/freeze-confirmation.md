@@ -66,7 +66,7 @@ from a timer (cgroup freezer, with the boost):
 ## Choice
 
 Commands run at nice 10 with a 500 µs slice, and an agent that may do so raises the threads that must stop to nice -20
-until they have. They execute no user code at that priority. Three runs, each on its own core:
+until they have. They execute no user code at that priority. The threads of the agent that freeze them were [raised later](saturated-agent.md#on-a-saturated-core). Three runs, each on its own core:
 
 | | Baseline p50 | p99 | Chosen p50 | p99 | Maximum |
 |---|---|---|---|---|---|

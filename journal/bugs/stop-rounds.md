@@ -1,6 +1,6 @@
 # stop-rounds: stops are partial or slow without a fault
 
-Ids: stop-rounds, pipeline-breakpoint-gives-partial-stops, storm-waits-for-unrelated-sleeps, large-report-delays-stop-of-other-build, V4. Tier 1. Status: partly fixed (a saturated machine can still miss a stop)
+Ids: stop-rounds, pipeline-breakpoint-gives-partial-stops, storm-waits-for-unrelated-sleeps, V4. Tier 1. Status: partly fixed (a saturated machine can still miss a stop)
 
 **Found by** testers of e8326789.
 
