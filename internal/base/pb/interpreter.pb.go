@@ -2745,7 +2745,9 @@ type Breakpoint struct {
 	// If set, a source that a command had as an input must be this one. Otherwise its name suffices.
 	Source *SourceIdentity `protobuf:"bytes,12,opt,name=source" json:"source,omitempty"`
 	// Relative names that end with one of file_aliases, but lead from the build's directory to another file.
-	OtherFiles    []string `protobuf:"bytes,13,rep,name=other_files,json=otherFiles" json:"other_files,omitempty"`
+	OtherFiles []string `protobuf:"bytes,13,rep,name=other_files,json=otherFiles" json:"other_files,omitempty"`
+	// Set by the coordinator, oldest first.
+	EarlierForms  []*EarlierBreakpointForm `protobuf:"bytes,14,rep,name=earlier_forms,json=earlierForms" json:"earlier_forms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2871,6 +2873,67 @@ func (x *Breakpoint) GetOtherFiles() []string {
 	return nil
 }
 
+func (x *Breakpoint) GetEarlierForms() []*EarlierBreakpointForm {
+	if x != nil {
+		return x.EarlierForms
+	}
+	return nil
+}
+
+// EarlierBreakpointForm is a breakpoint before an edit of its condition, hit condition or log message. A pass that began
+// under that form completes under it, and its hit is one of the edited breakpoint.
+type EarlierBreakpointForm struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint32                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
+	HitCondition  string                 `protobuf:"bytes,2,opt,name=hit_condition,json=hitCondition" json:"hit_condition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierBreakpointForm) Reset() {
+	*x = EarlierBreakpointForm{}
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierBreakpointForm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierBreakpointForm) ProtoMessage() {}
+
+func (x *EarlierBreakpointForm) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierBreakpointForm.ProtoReflect.Descriptor instead.
+func (*EarlierBreakpointForm) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *EarlierBreakpointForm) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *EarlierBreakpointForm) GetHitCondition() string {
+	if x != nil {
+		return x.HitCondition
+	}
+	return ""
+}
+
 // SourceIdentity tells the file of a native breakpoint from others that a build stages under the same name.
 type SourceIdentity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2884,7 +2947,7 @@ type SourceIdentity struct {
 
 func (x *SourceIdentity) Reset() {
 	*x = SourceIdentity{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[29]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +2959,7 @@ func (x *SourceIdentity) String() string {
 func (*SourceIdentity) ProtoMessage() {}
 
 func (x *SourceIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[29]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2909,7 +2972,7 @@ func (x *SourceIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceIdentity.ProtoReflect.Descriptor instead.
 func (*SourceIdentity) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{29}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SourceIdentity) GetDigest() []byte {
@@ -2937,7 +3000,7 @@ type PrefixMap struct {
 
 func (x *PrefixMap) Reset() {
 	*x = PrefixMap{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[30]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3012,7 @@ func (x *PrefixMap) String() string {
 func (*PrefixMap) ProtoMessage() {}
 
 func (x *PrefixMap) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[30]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3025,7 @@ func (x *PrefixMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixMap.ProtoReflect.Descriptor instead.
 func (*PrefixMap) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{30}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PrefixMap) GetPrefix() string {
@@ -2992,7 +3055,7 @@ type BreakpointStatus struct {
 
 func (x *BreakpointStatus) Reset() {
 	*x = BreakpointStatus{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[31]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3067,7 @@ func (x *BreakpointStatus) String() string {
 func (*BreakpointStatus) ProtoMessage() {}
 
 func (x *BreakpointStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[31]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3080,7 @@ func (x *BreakpointStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BreakpointStatus.ProtoReflect.Descriptor instead.
 func (*BreakpointStatus) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{31}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BreakpointStatus) GetBreakpointId() uint32 {
@@ -3068,7 +3131,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[32]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3080,7 +3143,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[32]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3093,7 +3156,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{32}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Query) GetThread() uint32 {
@@ -3254,7 +3317,7 @@ type QueryResult struct {
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[33]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3266,7 +3329,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[33]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3279,7 +3342,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{33}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *QueryResult) GetError() string {
@@ -3322,7 +3385,7 @@ type Variable struct {
 
 func (x *Variable) Reset() {
 	*x = Variable{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[34]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3397,7 @@ func (x *Variable) String() string {
 func (*Variable) ProtoMessage() {}
 
 func (x *Variable) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[34]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3410,7 @@ func (x *Variable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Variable.ProtoReflect.Descriptor instead.
 func (*Variable) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{34}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Variable) GetName() string {
@@ -3623,7 +3686,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\battached\x18\x01 \x01(\bR\battached\x12&\n" +
 	"\x0fstop_on_failure\x18\x02 \x01(\bR\rstopOnFailure\x12\"\n" +
 	"\rstop_on_entry\x18\x03 \x01(\bR\vstopOnEntry\x128\n" +
-	"\vbreakpoints\x18\x04 \x03(\v2\x16.allstop.v1.BreakpointR\vbreakpoints\"\xa7\x03\n" +
+	"\vbreakpoints\x18\x04 \x03(\v2\x16.allstop.v1.BreakpointR\vbreakpoints\"\xef\x03\n" +
 	"\n" +
 	"Breakpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -3641,7 +3704,11 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\x10is_of_other_user\x18\v \x01(\bR\risOfOtherUser\x122\n" +
 	"\x06source\x18\f \x01(\v2\x1a.allstop.v1.SourceIdentityR\x06source\x12\x1f\n" +
 	"\vother_files\x18\r \x03(\tR\n" +
-	"otherFiles\"`\n" +
+	"otherFiles\x12F\n" +
+	"\rearlier_forms\x18\x0e \x03(\v2!.allstop.v1.EarlierBreakpointFormR\fearlierForms\"L\n" +
+	"\x15EarlierBreakpointForm\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12#\n" +
+	"\rhit_condition\x18\x02 \x01(\tR\fhitCondition\"`\n" +
 	"\x0eSourceIdentity\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x126\n" +
 	"\vprefix_maps\x18\x02 \x03(\v2\x15.allstop.v1.PrefixMapR\n" +
@@ -3710,53 +3777,54 @@ func file_allstop_v1_interpreter_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_interpreter_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_interpreter_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_allstop_v1_interpreter_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_allstop_v1_interpreter_proto_goTypes = []any{
-	(ArtifactKind)(0),         // 0: allstop.v1.ArtifactKind
-	(StepKind)(0),             // 1: allstop.v1.StepKind
-	(*Program)(nil),           // 2: allstop.v1.Program
-	(*TargetMap)(nil),         // 3: allstop.v1.TargetMap
-	(*TargetTable)(nil),       // 4: allstop.v1.TargetTable
-	(*Target)(nil),            // 5: allstop.v1.Target
-	(*Rule)(nil),              // 6: allstop.v1.Rule
-	(*Module)(nil),            // 7: allstop.v1.Module
-	(*Function)(nil),          // 8: allstop.v1.Function
-	(*WorkspaceManifest)(nil), // 9: allstop.v1.WorkspaceManifest
-	(*WorkspaceFile)(nil),     // 10: allstop.v1.WorkspaceFile
-	(*ThreadRef)(nil),         // 11: allstop.v1.ThreadRef
-	(*ArtifactRef)(nil),       // 12: allstop.v1.ArtifactRef
-	(*Value)(nil),             // 13: allstop.v1.Value
-	(*Entry)(nil),             // 14: allstop.v1.Entry
-	(*Request)(nil),           // 15: allstop.v1.Request
-	(*ClientCallRequest)(nil), // 16: allstop.v1.ClientCallRequest
-	(*SpawnRequest)(nil),      // 17: allstop.v1.SpawnRequest
-	(*JoinRequest)(nil),       // 18: allstop.v1.JoinRequest
-	(*WaitAnyRequest)(nil),    // 19: allstop.v1.WaitAnyRequest
-	(*SendRequest)(nil),       // 20: allstop.v1.SendRequest
-	(*ReceiveRequest)(nil),    // 21: allstop.v1.ReceiveRequest
-	(*CommandRequest)(nil),    // 22: allstop.v1.CommandRequest
-	(*CommandView)(nil),       // 23: allstop.v1.CommandView
-	(*CommandFile)(nil),       // 24: allstop.v1.CommandFile
-	(*TreeEntry)(nil),         // 25: allstop.v1.TreeEntry
-	(*CommandResult)(nil),     // 26: allstop.v1.CommandResult
-	(*FileUpdate)(nil),        // 27: allstop.v1.FileUpdate
-	(*Outcome)(nil),           // 28: allstop.v1.Outcome
-	(*BreakpointSet)(nil),     // 29: allstop.v1.BreakpointSet
-	(*Breakpoint)(nil),        // 30: allstop.v1.Breakpoint
-	(*SourceIdentity)(nil),    // 31: allstop.v1.SourceIdentity
-	(*PrefixMap)(nil),         // 32: allstop.v1.PrefixMap
-	(*BreakpointStatus)(nil),  // 33: allstop.v1.BreakpointStatus
-	(*Query)(nil),             // 34: allstop.v1.Query
-	(*QueryResult)(nil),       // 35: allstop.v1.QueryResult
-	(*Variable)(nil),          // 36: allstop.v1.Variable
-	nil,                       // 37: allstop.v1.Program.ParamsEntry
-	nil,                       // 38: allstop.v1.SpawnRequest.LabelsEntry
-	nil,                       // 39: allstop.v1.Outcome.NodeLabelsEntry
+	(ArtifactKind)(0),             // 0: allstop.v1.ArtifactKind
+	(StepKind)(0),                 // 1: allstop.v1.StepKind
+	(*Program)(nil),               // 2: allstop.v1.Program
+	(*TargetMap)(nil),             // 3: allstop.v1.TargetMap
+	(*TargetTable)(nil),           // 4: allstop.v1.TargetTable
+	(*Target)(nil),                // 5: allstop.v1.Target
+	(*Rule)(nil),                  // 6: allstop.v1.Rule
+	(*Module)(nil),                // 7: allstop.v1.Module
+	(*Function)(nil),              // 8: allstop.v1.Function
+	(*WorkspaceManifest)(nil),     // 9: allstop.v1.WorkspaceManifest
+	(*WorkspaceFile)(nil),         // 10: allstop.v1.WorkspaceFile
+	(*ThreadRef)(nil),             // 11: allstop.v1.ThreadRef
+	(*ArtifactRef)(nil),           // 12: allstop.v1.ArtifactRef
+	(*Value)(nil),                 // 13: allstop.v1.Value
+	(*Entry)(nil),                 // 14: allstop.v1.Entry
+	(*Request)(nil),               // 15: allstop.v1.Request
+	(*ClientCallRequest)(nil),     // 16: allstop.v1.ClientCallRequest
+	(*SpawnRequest)(nil),          // 17: allstop.v1.SpawnRequest
+	(*JoinRequest)(nil),           // 18: allstop.v1.JoinRequest
+	(*WaitAnyRequest)(nil),        // 19: allstop.v1.WaitAnyRequest
+	(*SendRequest)(nil),           // 20: allstop.v1.SendRequest
+	(*ReceiveRequest)(nil),        // 21: allstop.v1.ReceiveRequest
+	(*CommandRequest)(nil),        // 22: allstop.v1.CommandRequest
+	(*CommandView)(nil),           // 23: allstop.v1.CommandView
+	(*CommandFile)(nil),           // 24: allstop.v1.CommandFile
+	(*TreeEntry)(nil),             // 25: allstop.v1.TreeEntry
+	(*CommandResult)(nil),         // 26: allstop.v1.CommandResult
+	(*FileUpdate)(nil),            // 27: allstop.v1.FileUpdate
+	(*Outcome)(nil),               // 28: allstop.v1.Outcome
+	(*BreakpointSet)(nil),         // 29: allstop.v1.BreakpointSet
+	(*Breakpoint)(nil),            // 30: allstop.v1.Breakpoint
+	(*EarlierBreakpointForm)(nil), // 31: allstop.v1.EarlierBreakpointForm
+	(*SourceIdentity)(nil),        // 32: allstop.v1.SourceIdentity
+	(*PrefixMap)(nil),             // 33: allstop.v1.PrefixMap
+	(*BreakpointStatus)(nil),      // 34: allstop.v1.BreakpointStatus
+	(*Query)(nil),                 // 35: allstop.v1.Query
+	(*QueryResult)(nil),           // 36: allstop.v1.QueryResult
+	(*Variable)(nil),              // 37: allstop.v1.Variable
+	nil,                           // 38: allstop.v1.Program.ParamsEntry
+	nil,                           // 39: allstop.v1.SpawnRequest.LabelsEntry
+	nil,                           // 40: allstop.v1.Outcome.NodeLabelsEntry
 }
 var file_allstop_v1_interpreter_proto_depIdxs = []int32{
 	7,  // 0: allstop.v1.Program.modules:type_name -> allstop.v1.Module
 	8,  // 1: allstop.v1.Program.functions:type_name -> allstop.v1.Function
-	37, // 2: allstop.v1.Program.params:type_name -> allstop.v1.Program.ParamsEntry
+	38, // 2: allstop.v1.Program.params:type_name -> allstop.v1.Program.ParamsEntry
 	12, // 3: allstop.v1.Program.workspace:type_name -> allstop.v1.ArtifactRef
 	3,  // 4: allstop.v1.Program.target_map:type_name -> allstop.v1.TargetMap
 	5,  // 5: allstop.v1.TargetMap.targets:type_name -> allstop.v1.Target
@@ -3788,7 +3856,7 @@ var file_allstop_v1_interpreter_proto_depIdxs = []int32{
 	13, // 31: allstop.v1.Request.attachment:type_name -> allstop.v1.Value
 	12, // 32: allstop.v1.Request.tree_members:type_name -> allstop.v1.ArtifactRef
 	14, // 33: allstop.v1.SpawnRequest.entry:type_name -> allstop.v1.Entry
-	38, // 34: allstop.v1.SpawnRequest.labels:type_name -> allstop.v1.SpawnRequest.LabelsEntry
+	39, // 34: allstop.v1.SpawnRequest.labels:type_name -> allstop.v1.SpawnRequest.LabelsEntry
 	11, // 35: allstop.v1.JoinRequest.thread:type_name -> allstop.v1.ThreadRef
 	11, // 36: allstop.v1.WaitAnyRequest.threads:type_name -> allstop.v1.ThreadRef
 	11, // 37: allstop.v1.SendRequest.to:type_name -> allstop.v1.ThreadRef
@@ -3806,17 +3874,18 @@ var file_allstop_v1_interpreter_proto_depIdxs = []int32{
 	11, // 49: allstop.v1.Outcome.thread:type_name -> allstop.v1.ThreadRef
 	12, // 50: allstop.v1.Outcome.artifact:type_name -> allstop.v1.ArtifactRef
 	26, // 51: allstop.v1.Outcome.command:type_name -> allstop.v1.CommandResult
-	39, // 52: allstop.v1.Outcome.node_labels:type_name -> allstop.v1.Outcome.NodeLabelsEntry
+	40, // 52: allstop.v1.Outcome.node_labels:type_name -> allstop.v1.Outcome.NodeLabelsEntry
 	30, // 53: allstop.v1.BreakpointSet.breakpoints:type_name -> allstop.v1.Breakpoint
-	31, // 54: allstop.v1.Breakpoint.source:type_name -> allstop.v1.SourceIdentity
-	32, // 55: allstop.v1.SourceIdentity.prefix_maps:type_name -> allstop.v1.PrefixMap
-	36, // 56: allstop.v1.QueryResult.variable:type_name -> allstop.v1.Variable
-	36, // 57: allstop.v1.QueryResult.children:type_name -> allstop.v1.Variable
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	32, // 54: allstop.v1.Breakpoint.source:type_name -> allstop.v1.SourceIdentity
+	31, // 55: allstop.v1.Breakpoint.earlier_forms:type_name -> allstop.v1.EarlierBreakpointForm
+	33, // 56: allstop.v1.SourceIdentity.prefix_maps:type_name -> allstop.v1.PrefixMap
+	37, // 57: allstop.v1.QueryResult.variable:type_name -> allstop.v1.Variable
+	37, // 58: allstop.v1.QueryResult.children:type_name -> allstop.v1.Variable
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_interpreter_proto_init() }
@@ -3852,7 +3921,7 @@ func file_allstop_v1_interpreter_proto_init() {
 		(*TreeEntry_Directory)(nil),
 		(*TreeEntry_Deleted)(nil),
 	}
-	file_allstop_v1_interpreter_proto_msgTypes[32].OneofWrappers = []any{
+	file_allstop_v1_interpreter_proto_msgTypes[33].OneofWrappers = []any{
 		(*Query_Locals)(nil),
 		(*Query_Globals)(nil),
 		(*Query_Expression)(nil),
@@ -3866,7 +3935,7 @@ func file_allstop_v1_interpreter_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_interpreter_proto_rawDesc), len(file_allstop_v1_interpreter_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -171,6 +171,13 @@ func (m *Breakpoint) CloneVT() *Breakpoint {
 		copy(tmpContainer, rhs)
 		r.OtherFiles = tmpContainer
 	}
+	if rhs := m.EarlierForms; rhs != nil {
+		tmpContainer := make([]*EarlierBreakpointForm, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.EarlierForms = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -179,6 +186,24 @@ func (m *Breakpoint) CloneVT() *Breakpoint {
 }
 
 func (m *Breakpoint) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *EarlierBreakpointForm) CloneVT() *EarlierBreakpointForm {
+	if m == nil {
+		return (*EarlierBreakpointForm)(nil)
+	}
+	r := new(EarlierBreakpointForm)
+	r.Id = m.Id
+	r.HitCondition = m.HitCondition
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *EarlierBreakpointForm) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -468,11 +493,50 @@ func (this *Breakpoint) EqualVT(that *Breakpoint) bool {
 			return false
 		}
 	}
+	if len(this.EarlierForms) != len(that.EarlierForms) {
+		return false
+	}
+	for i, vx := range this.EarlierForms {
+		vy := that.EarlierForms[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &EarlierBreakpointForm{}
+			}
+			if q == nil {
+				q = &EarlierBreakpointForm{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Breakpoint) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Breakpoint)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *EarlierBreakpointForm) EqualVT(that *EarlierBreakpointForm) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Id != that.Id {
+		return false
+	}
+	if this.HitCondition != that.HitCondition {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *EarlierBreakpointForm) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*EarlierBreakpointForm)
 	if !ok {
 		return false
 	}

@@ -20,7 +20,7 @@ const (
 	breakpointTimeout = 250 * time.Millisecond
 )
 
-// activeBreakpoint is a breakpoint of a session.
+// activeBreakpoint is a breakpoint of a session, or one of its earlier forms.
 type activeBreakpoint struct {
 	// hitCondition is zero for a breakpoint without one. Nodes send no hit count request for such a breakpoint.
 	hitCondition hitcondition.Condition
@@ -109,6 +109,7 @@ func (s *Server) assignBreakpointIDs(requested, previous []*pb.Breakpoint) []*pb
 			assigned[index].Id = s.lastBreakpointID
 		}
 	}
+	linkEarlierForms(assigned, previous)
 	return assigned
 }
 
@@ -121,15 +122,19 @@ func (s *Server) applyBreakpoints() {
 func (s *Server) indexBreakpoints() {
 	previous := s.breakpoints
 	s.breakpoints = map[uint32]*activeBreakpoint{}
+	activateForm := func(id uint32, hitCondition string) {
+		if s.breakpoints[id] = previous[id]; s.breakpoints[id] == nil {
+			// validateBreakpoints has refused every error but that for an empty condition.
+			condition, _ := hitcondition.ParseCondition(hitCondition)
+			s.breakpoints[id] = &activeBreakpoint{hitCondition: condition, shardPasses: map[uint32]*shardPasses{}}
+		}
+	}
 	for _, session := range s.sessions {
 		for _, breakpoint := range session.saved.Breakpoints {
-			active := previous[breakpoint.Id]
-			if active == nil {
-				// validateBreakpoints has refused every error but that for an empty condition.
-				condition, _ := hitcondition.ParseCondition(breakpoint.HitCondition)
-				active = &activeBreakpoint{hitCondition: condition, shardPasses: map[uint32]*shardPasses{}}
+			for _, form := range breakpoint.EarlierForms {
+				activateForm(form.Id, form.HitCondition)
 			}
-			if s.breakpoints[breakpoint.Id] = active; breakpoint.LogMessage != "" {
+			if activateForm(breakpoint.Id, breakpoint.HitCondition); breakpoint.LogMessage != "" {
 				session.logpointIDs[breakpoint.Id] = true
 			}
 		}

@@ -66,7 +66,8 @@ const maxMessageDelay = 100 * time.Millisecond
 func (t *Table) FilterHit(ctx context.Context, hit *pb.Hit, handler PassHandler) bool {
 	hit.BreakpointIds = slices.DeleteFunc(hit.BreakpointIds, func(id uint32) bool {
 		index := slices.IndexFunc(hit.Native.GetMessages(), func(message *pb.NativeMessage) bool { return message.BreakpointId == id })
-		isCounted := (hit.Text == "" || index >= 0) && t.current.Load().findBreakpoint(id).GetHitCondition() != ""
+		hitCondition, _ := t.current.Load().findHitCondition(id)
+		isCounted := (hit.Text == "" || index >= 0) && hitCondition != ""
 		if isCounted || index >= 0 {
 			settleHit(ctx) // A freeze never waits for the coordinator.
 		}

@@ -84,7 +84,7 @@ func (f *Follower) handleArrival(t *thread, registers *unix.PtraceRegs, isAfterS
 func (f *Follower) findHit(t *thread, site *site, registers *unix.PtraceRegs) (hit *pb.Hit) {
 	t.passCount += min(len(site.uses), 1)
 	for _, use := range site.uses {
-		if f.getVersion().findBreakpoint(use.breakpointID) == nil || !use.isChosen(t, registers) {
+		if _, isSet := f.getVersion().findHitCondition(use.breakpointID); !isSet || !use.isChosen(t, registers) {
 			continue
 		}
 		isTrue, err := use.evaluateCondition(t, registers)

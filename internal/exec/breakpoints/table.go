@@ -113,13 +113,19 @@ func (v *version) listBreakpoints() []*pb.Breakpoint {
 	return v.breakpoints
 }
 
-func (v *version) findBreakpoint(id uint32) *pb.Breakpoint {
+// findHitCondition looks for id among the breakpoints and their earlier forms, which a process uses until its traps are updated.
+func (v *version) findHitCondition(id uint32) (hitCondition string, isSet bool) {
 	for _, breakpoint := range v.listBreakpoints() {
 		if breakpoint.Id == id {
-			return breakpoint
+			return breakpoint.HitCondition, true
+		}
+		for _, form := range breakpoint.EarlierForms {
+			if form.Id == id {
+				return form.HitCondition, true
+			}
 		}
 	}
-	return nil
+	return "", false
 }
 
 // reportProblem tells the debuggers why a process can pass all breakpoints.

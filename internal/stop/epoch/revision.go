@@ -133,6 +133,7 @@ func (c *Coordinator) findShardReport(id ids.Shard, report *snapshot.Report) *sn
 // mergeReports completes r, except for its threads. The hits in publishedHits stay, whatever has become of their breakpoints and nodes.
 func (c *Coordinator) mergeReports(r *revision, shards []snapshot.Shard, publishedHits []*pb.Hit) {
 	var hits []*pb.Hit
+	edited := indexEditedBreakpoints(c.breakpoints)
 	nodes, storage := make([]*pb.SnapshotNode, len(r.nodes)), make([]pb.SnapshotNode, len(r.nodes))
 	for index, node := range r.nodes {
 		nodes[index] = &storage[index]
@@ -142,6 +143,7 @@ func (c *Coordinator) mergeReports(r *revision, shards []snapshot.Shard, publish
 		}
 		seenID := max(c.consumedHits[node.nodeIncarnation], c.stop.revision.findCursor(node.nodeIncarnation))
 		for _, hit := range node.report.Hits {
+			hit = edited.updateBreakpointIDs(hit)
 			isNew := hit.Id > seenID && !hit.IsWithdrawn && c.isHitCurrent(hit) && !c.isHitRepeated(hit)
 			if isNew && isHitDeparted(hit, node.report, uint32(index), shards) {
 				// A cursor cannot skip a hit, so the node's later hits wait for the next epoch.
