@@ -1797,8 +1797,10 @@ type Report struct {
 	// From a client agent, which has no shards: the threads whose commands have not frozen.
 	UnconfirmedThreads []uint32        `protobuf:"varint,20,rep,packed,name=unconfirmed_threads,json=unconfirmedThreads" json:"unconfirmed_threads,omitempty"`
 	CoalescingLimit    CoalescingLimit `protobuf:"varint,11,opt,name=coalescing_limit,json=coalescingLimit,enum=allstop.v1.CoalescingLimit" json:"coalescing_limit,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// An upper bound of the delay of the directive that began coalescing, which ends that much earlier.
+	DirectiveDelayNs int64 `protobuf:"varint,12,opt,name=directive_delay_ns,json=directiveDelayNs" json:"directive_delay_ns,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1906,6 +1908,13 @@ func (x *Report) GetCoalescingLimit() CoalescingLimit {
 		return x.CoalescingLimit
 	}
 	return CoalescingLimit_COALESCING_LIMIT_UNSPECIFIED
+}
+
+func (x *Report) GetDirectiveDelayNs() int64 {
+	if x != nil {
+		return x.DirectiveDelayNs
+	}
+	return 0
 }
 
 // PendingMessage is a message that was sent and not yet returned by receive_message.
@@ -2717,7 +2726,7 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\baccepted\x18\x05 \x03(\x04R\baccepted\x12B\n" +
 	"\x0eunacknowledged\x18\x06 \x03(\v2\x1a.allstop.v1.EnvelopeHeaderR\x0eunacknowledged\x12\x1d\n" +
 	"\n" +
-	"line_count\x18\a \x01(\x04R\tlineCount\"\x98\x03\n" +
+	"line_count\x18\a \x01(\x04R\tlineCount\"\xc6\x03\n" +
 	"\x06Report\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1b\n" +
@@ -2730,7 +2739,8 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\btotal_ns\x18\n" +
 	" \x01(\x03R\atotalNs\x12/\n" +
 	"\x13unconfirmed_threads\x18\x14 \x03(\rR\x12unconfirmedThreads\x12F\n" +
-	"\x10coalescing_limit\x18\v \x01(\x0e2\x1b.allstop.v1.CoalescingLimitR\x0fcoalescingLimitJ\x04\b\a\x10\b\"\x9f\x02\n" +
+	"\x10coalescing_limit\x18\v \x01(\x0e2\x1b.allstop.v1.CoalescingLimitR\x0fcoalescingLimit\x12,\n" +
+	"\x12directive_delay_ns\x18\f \x01(\x03R\x10directiveDelayNsJ\x04\b\a\x10\b\"\x9f\x02\n" +
 	"\x0ePendingMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x1a\n" +

@@ -1379,6 +1379,11 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.DirectiveDelayNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectiveDelayNs))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.CoalescingLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CoalescingLimit))
 		i--
@@ -2601,6 +2606,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.CoalescingLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CoalescingLimit))
+	}
+	if m.DirectiveDelayNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DirectiveDelayNs))
 	}
 	if len(m.UnconfirmedThreads) > 0 {
 		l = 0
@@ -6650,6 +6658,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CoalescingLimit |= CoalescingLimit(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectiveDelayNs", wireType)
+			}
+			m.DirectiveDelayNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectiveDelayNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -261,6 +261,7 @@ func (m *Report) CloneVT() *Report {
 	r.FreezeNs = m.FreezeNs
 	r.TotalNs = m.TotalNs
 	r.CoalescingLimit = m.CoalescingLimit
+	r.DirectiveDelayNs = m.DirectiveDelayNs
 	if rhs := m.Hits; rhs != nil {
 		tmpContainer := make([]*Hit, len(rhs))
 		for k, v := range rhs {
@@ -738,6 +739,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.CoalescingLimit != that.CoalescingLimit {
+		return false
+	}
+	if this.DirectiveDelayNs != that.DirectiveDelayNs {
 		return false
 	}
 	if len(this.UnconfirmedThreads) != len(that.UnconfirmedThreads) {

@@ -504,8 +504,12 @@ type StopTiming struct {
 	P90ReportNs        int64          `protobuf:"varint,12,opt,name=p90_report_ns,json=p90ReportNs" json:"p90_report_ns,omitempty"`
 	SlowestTransit     *ReportTransit `protobuf:"bytes,13,opt,name=slowest_transit,json=slowestTransit" json:"slowest_transit,omitempty"`
 	DeliveryRoundCount uint32         `protobuf:"varint,14,opt,name=delivery_round_count,json=deliveryRoundCount" json:"delivery_round_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// When the last delivery round began, or 0.
+	LastRoundNs int64 `protobuf:"varint,15,opt,name=last_round_ns,json=lastRoundNs" json:"last_round_ns,omitempty"`
+	// In a stop that coalesces, the longest delay of a node's first directive and report. Coalescing may end that much earlier.
+	LongestDelayNs int64 `protobuf:"varint,16,opt,name=longest_delay_ns,json=longestDelayNs" json:"longest_delay_ns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StopTiming) Reset() {
@@ -636,6 +640,20 @@ func (x *StopTiming) GetDeliveryRoundCount() uint32 {
 	return 0
 }
 
+func (x *StopTiming) GetLastRoundNs() int64 {
+	if x != nil {
+		return x.LastRoundNs
+	}
+	return 0
+}
+
+func (x *StopTiming) GetLongestDelayNs() int64 {
+	if x != nil {
+		return x.LongestDelayNs
+	}
+	return 0
+}
+
 // ReportTransit divides the time from the creation of a directive to the handling of its report, apart from Report.total_ns.
 type ReportTransit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -762,7 +780,7 @@ const file_allstop_v1_snapshot_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x1f\n" +
 	"\x05Stack\x12\x16\n" +
-	"\x06frames\x18\x01 \x03(\rR\x06frames\"\xee\x04\n" +
+	"\x06frames\x18\x01 \x03(\rR\x06frames\"\xbc\x05\n" +
 	"\n" +
 	"StopTiming\x12)\n" +
 	"\x11first_hit_unix_ns\x18\x01 \x01(\x03R\x0efirstHitUnixNs\x12 \n" +
@@ -781,7 +799,9 @@ const file_allstop_v1_snapshot_proto_rawDesc = "" +
 	"\x10coalescing_limit\x18\v \x01(\x0e2\x1b.allstop.v1.CoalescingLimitR\x0fcoalescingLimit\x12\"\n" +
 	"\rp90_report_ns\x18\f \x01(\x03R\vp90ReportNs\x12B\n" +
 	"\x0fslowest_transit\x18\r \x01(\v2\x19.allstop.v1.ReportTransitR\x0eslowestTransit\x120\n" +
-	"\x14delivery_round_count\x18\x0e \x01(\rR\x12deliveryRoundCount\"\xa2\x01\n" +
+	"\x14delivery_round_count\x18\x0e \x01(\rR\x12deliveryRoundCount\x12\"\n" +
+	"\rlast_round_ns\x18\x0f \x01(\x03R\vlastRoundNs\x12(\n" +
+	"\x10longest_delay_ns\x18\x10 \x01(\x03R\x0elongestDelayNs\"\xa2\x01\n" +
 	"\rReportTransit\x12,\n" +
 	"\x12directive_queue_ns\x18\x01 \x01(\x03R\x10directiveQueueNs\x12\x1d\n" +
 	"\n" +

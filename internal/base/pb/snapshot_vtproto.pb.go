@@ -518,6 +518,18 @@ func (m *StopTiming) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LongestDelayNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LongestDelayNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.LastRoundNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRoundNs))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.DeliveryRoundCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliveryRoundCount))
 		i--
@@ -888,6 +900,12 @@ func (m *StopTiming) SizeVT() (n int) {
 	}
 	if m.DeliveryRoundCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeliveryRoundCount))
+	}
+	if m.LastRoundNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRoundNs))
+	}
+	if m.LongestDelayNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LongestDelayNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2549,6 +2567,44 @@ func (m *StopTiming) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DeliveryRoundCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRoundNs", wireType)
+			}
+			m.LastRoundNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRoundNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongestDelayNs", wireType)
+			}
+			m.LongestDelayNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LongestDelayNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -50,4 +50,6 @@ type timingBody struct {
 	SlowestEventQueueNs     int64  `json:"slowestEventQueueNs"`
 	SlowestLogWaitNs        int64  `json:"slowestLogWaitNs"`
 	DeliveryRoundCount      uint32 `json:"deliveryRoundCount"`
+	LastRoundNs             int64  `json:"lastRoundNs"`
+	LongestDelayNs          int64  `json:"longestDelayNs"`
 }

@@ -214,6 +214,7 @@ func (a *adapter) writeStopped(allThreadsStopped bool) {
 			timing.GetPublishNs(), string(timing.GetSlowestNode()), timing.GetSlowestParkNs(), timing.GetSlowestFreezeNs(), timing.GetSlowestTotalNs(),
 			coalescingLimitNames[int32(timing.GetCoalescingLimit())], timing.GetP90ReportNs(),
 			transit.GetDirectiveQueueNs(), transit.GetNetworkNs(), transit.GetEventQueueNs(), transit.GetLogWaitNs(), timing.GetDeliveryRoundCount(),
+			timing.GetLastRoundNs(), timing.GetLongestDelayNs(),
 		},
 	}
 	if a.editor.hasNarrowLabels {

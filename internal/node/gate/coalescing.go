@@ -42,7 +42,8 @@ type coalescing struct {
 	// openTime is when the stop's budget began, on this node's clock. closingTime is zero until Closing.
 	openTime, windowEnd, closingTime time.Time
 	// reportDelay is the expected delay of the report, by which the deadline precedes the middle of the budget.
-	reportDelay time.Duration
+	// maxDirectiveDelay bounds the delay of the stop's first directive. Delivery rounds keep both.
+	reportDelay, maxDirectiveDelay time.Duration
 	// isForFailure is set if a hit of the stop is a failure.
 	isForFailure bool
 	// isWindowExtended is set once windowEnd includes the wait for sleeps that are due on the build clock, but lack running time.
@@ -76,7 +77,7 @@ func (g *Gate) beginCoalescing(hitClockNs int64) {
 	g.setPhase(Coalescing)
 }
 
-// adoptBudget counts the budget from the opening of the epoch, less the round trip of the link, and expects the report to be as late as directive.
+// adoptBudget counts the budget from the opening of the epoch, less the round trip of the link, and expects the report to be as late as the first directive.
 // A node that learns of the stop after the end of that budget can no longer make it complete, so it gives its threads a whole budget for the next revision.
 func (g *Gate) adoptBudget(directive *pb.Directive) {
 	delay := g.config.Host.EstimateDelay(directive)
@@ -84,8 +85,13 @@ func (g *Gate) adoptBudget(directive *pb.Directive) {
 	if roundTrip := g.config.Host.GetDelayError(); roundTrip < epoch.StopTimeout {
 		usedBudget += roundTrip
 	}
-	if usedBudget < epoch.StopTimeout {
-		g.coalescing.openTime, g.coalescing.reportDelay = time.Now().Add(-usedBudget), delay
+	if usedBudget >= epoch.StopTimeout {
+		return
+	}
+	g.coalescing.openTime = time.Now().Add(-usedBudget)
+	// The directive of a delivery round has the epoch's opening as its send time, so its delay is not that of the link.
+	if directive.DeliveryRound == nil {
+		g.coalescing.reportDelay, g.coalescing.maxDirectiveDelay = delay, usedBudget
 	}
 }
 
@@ -133,7 +139,8 @@ func (c *coalescing) mustWait(hasWork, awaitsPeer bool, now time.Time) bool {
 
 // beginDeliveryRound returns to Coalescing, without starting the build clock or the commands.
 func (g *Gate) beginDeliveryRound(round *pb.DeliveryRound) {
-	g.coalescing = coalescing{openTime: time.Now(), isForFailure: g.coalescing.isForFailure, deliveryRound: round}
+	c := &g.coalescing
+	*c = coalescing{openTime: time.Now(), reportDelay: c.reportDelay, maxDirectiveDelay: c.maxDirectiveDelay, isForFailure: c.isForFailure, deliveryRound: round}
 	g.setPhase(Coalescing)
 	g.config.Scheduler.RetryDeferredTasks()
 	g.config.Host.ExpediteCommits()

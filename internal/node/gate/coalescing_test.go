@@ -187,21 +187,28 @@ func TestRepeatedDirectiveDoesNotCancelTheMarker(t *testing.T) {
 
 func TestDelayOfTheDirectiveCountsAgainstCoalescing(t *testing.T) {
 	const delay, roundTrip = 40 * time.Millisecond, 3 * time.Millisecond
-	for name, directive := range map[string]*pb.Directive{
-		"marker":         {Coalesce: true, WakerShard: new(uint32(1))},
-		"delivery round": {DeliveryRound: &pb.DeliveryRound{Awaited: []*pb.LinkPosition{{FromShard: 1, LinkSequence: 1}}}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runGateTest(t, func(t *testing.T, f *fixture) {
-				if directive.DeliveryRound != nil {
-					f.sendDirective(pb.Mode_MODE_STOP, nil)
-				}
-				f.directiveDelay, f.delayError, f.isEnvelopePending = delay, roundTrip, true
-				directive.Sequence, directive.Mode = f.sequence+1, pb.Mode_MODE_STOP
-				f.gate.ApplyDirective(1, directive, false, time.Now())
-				f.requirePhaseAfter(t, epoch.StopTimeout/2-2*delay-roundTrip, Closed)
-				f.requireLimit(t, pb.CoalescingLimit_COALESCING_LIMIT_TIME)
-			})
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		f.directiveDelay, f.delayError = delay, roundTrip
+		f.stopForHit(new(uint32(1)))
+		f.requirePhaseAfter(t, epoch.StopTimeout/2-2*delay-roundTrip, Closed)
+		f.requireLimit(t, pb.CoalescingLimit_COALESCING_LIMIT_TIME)
+	})
+}
+
+// The directive of a round seems as late as the epoch is old, but only the first directive tells how late the report will be.
+func TestDeliveryRoundHasTheDeadlineOfTheFirstDirective(t *testing.T) {
+	const epochAge, roundTrip = 60 * time.Millisecond, 3 * time.Millisecond
+	for _, delay := range []time.Duration{0, 40 * time.Millisecond} {
+		runGateTest(t, func(t *testing.T, f *fixture) {
+			f.directiveDelay, f.delayError = delay, roundTrip
+			f.stopForHit(nil)
+			f.passTime(epochAge - delay)
+			f.directiveDelay, f.isEnvelopePending = epochAge, true
+			round := &pb.DeliveryRound{Awaited: []*pb.LinkPosition{{FromShard: 1, LinkSequence: 1}}}
+			f.gate.ApplyDirective(1, &pb.Directive{Sequence: f.sequence + 1, Mode: pb.Mode_MODE_STOP, DeliveryRound: round}, false, time.Now())
+			f.requirePhaseAfter(t, coalescingTimeout-epochAge-delay-roundTrip, Closed)
+			f.requireLimit(t, pb.CoalescingLimit_COALESCING_LIMIT_TIME)
+			require.Equal(t, delay+roundTrip, f.gate.coalescing.maxDirectiveDelay)
 		})
 	}
 }

@@ -216,7 +216,7 @@ func (g *Gate) sendReport(pending *pendingReport, now time.Time) {
 	report := g.config.Participant.NewReport(g.config.Clock.ReadNs())
 	report.ParkNs = int64(cmp.Or(pending.parkTime, now).Sub(pending.receiveTime))
 	report.FreezeNs = int64(cmp.Or(pending.freezeTime, now).Sub(pending.receiveTime))
-	report.CoalescingLimit = g.coalescing.limit
+	report.CoalescingLimit, report.DirectiveDelayNs = g.coalescing.limit, int64(g.coalescing.maxDirectiveDelay)
 	g.config.Host.DescribeState(report)
 	duration := time.Since(pending.receiveTime)
 	report.TotalNs = int64(duration)

@@ -50,6 +50,7 @@ func (c *Coordinator) beginDeliveryRound(wakeups []*pb.LinkPosition, hitCount in
 		rounds[receiver].Awaited = append(rounds[receiver].Awaited, position)
 	}
 	s.deliveryRoundCount, s.deliveryHitCount = s.deliveryRoundCount+1, hitCount
+	s.timing.LastRoundNs = int64(now.Sub(s.openTime))
 	s.state, s.stateDeadline, s.pingCount, s.nextPingTime = awaitingReports, s.budgetEnd, 0, now.Add(pingInterval)
 	c.sequence++
 	for _, m := range c.members {

@@ -147,6 +147,21 @@ func TestOnlyItsOwnSlowNodesPreventADeliveryRound(t *testing.T) {
 	}
 }
 
+func TestTimingHasTheLastRoundAndTheLongestDelay(t *testing.T) {
+	const transit = epoch.MinLimitedStopDuration - 1
+	for _, directiveDelay := range []time.Duration{0, 2 * transit} {
+		f := stopWithMessageInFlight(t, 0)
+		f.advanceTime(time.Millisecond)
+		report := f.newStormReport(1)
+		report.DirectiveDelayNs = int64(directiveDelay)
+		f.sendReport(0, report)
+		f.sendReport(1, f.newReceiverReport(0))
+		timing := f.requireStop(1, 1, "ssss").Timing
+		require.EqualValues(t, transit, timing.LastRoundNs)
+		require.EqualValues(t, max(transit, directiveDelay), timing.LongestDelayNs)
+	}
+}
+
 func TestFastDeliveryRoundsPassThroughOtherFunctions(t *testing.T) {
 	getHitCount := func(uint32) uint32 { return 2 }
 	require.EqualValues(t, 10, countDeliveryRounds(t, 1, time.Millisecond, getHitCount))

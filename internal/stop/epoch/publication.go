@@ -74,6 +74,9 @@ func (c *Coordinator) describeCut(r *revision, listWakeups func(isSpeculative bo
 func (c *Coordinator) publishFirstRevision(r *revision, hasCause bool, now time.Time) {
 	s := c.stop
 	c.advanceClock(r, now)
+	if s.isCoalesced {
+		s.timing.LongestDelayNs = int64(c.findLongestDelay())
+	}
 	c.describeStop(r.Snapshot)
 	if s.record != nil {
 		restoreRevision(r, s.record)

@@ -23,6 +23,16 @@ type transit struct {
 	duration time.Duration
 }
 
+// findLongestDelay returns the most by which a node or its link can have shortened the coalescing of the stop.
+func (c *Coordinator) findLongestDelay() (longest time.Duration) {
+	for _, t := range c.stop.transits {
+		if longest = max(longest, t.duration); t.member.report != nil {
+			longest = max(longest, time.Duration(t.member.report.DirectiveDelayNs))
+		}
+	}
+	return longest
+}
+
 // updateTransitTimes updates the members' means with the transits of one stop.
 func updateTransitTimes(transits []transit) {
 	if len(transits) < minRankedCount {
