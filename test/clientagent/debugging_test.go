@@ -5,6 +5,7 @@ package clientagent_test
 import (
 	"fmt"
 	"os/exec"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -29,13 +30,18 @@ def main():
 
 var failureScripts = map[string]string{"sleep": "echo going to sleep; exec sleep 3599", "fail": ". ./tick.sh; echo no such luck >&2; exit 3"}
 
+// sleeperInNanosleep matches a group of native stacks that has the thread "sleeper", and nanosleep in its frames.
+var sleeperInNanosleep = regexp.MustCompile(`\(sleeper\).*\n(.+\n)*.*nanosleep`)
+
 // startFailureProgram returns once both commands run, with the ids of their threads, and leaves the build stopped.
 func startFailureProgram(t *testing.T) (b *testBuild, sleeper, failer string) {
 	b = startBuild(t, harness.BorrowCluster(t), failureProgram, failureScripts)
 	b.waitForTicks()
 	var snapshot dapclient.Snapshot
+	// The process has its command line while it is still in the dynamic loader. The other command runs sleep too, so the thread is named.
+	isSleeping := func() bool { return sleeperInNanosleep.MatchString(b.runOnBuild("inspect", "native")) }
 	harness.WaitUntil(t, "the command sleeps", func() bool {
-		if snapshot = b.pauseCompletely(); strings.Contains(b.runOnBuild("inspect", "processes"), "sleep 3599\n") {
+		if snapshot = b.pauseCompletely(); strings.Contains(b.runOnBuild("inspect", "processes"), "sleep 3599\n") && isSleeping() {
 			return true
 		}
 		b.runOnBuild("resume")
