@@ -140,6 +140,10 @@ the rest is the round trip of the [commit](committed-hits.md) to backups that ar
 **Costs.** A chain of wakeups shares a stop for 115 ms instead of 230, and for only 58 ms if its nodes' directives are that late. A failure of a thread that can reach no breakpoint may follow a breakpoint's stop instead of sharing it.
 Threads that share an entry function, or call a function value, are all candidates. A round still waits for an envelope of a shard that a handover has frozen, but only until the 115 ms.
 
+**What the tests accept.** `timing` had only the last report, whose node need not be the late one, so `RequireSplitCause` first accepted `time` from 58 ms in any stop. That hid [a bug](bugs/late-round-waits-for-nothing.md).
+`timing` now has the longest delay of any node, and the check needs 115 ms less that. It also has the start of the last round, which the test of a pipeline requires to be before 115 ms in every stop; a stop is then partial only
+if a node has not reported for 115 ms, and at most 3 of 30 may be. The test of a large message needs 8 complete stops, and accepts a partial one only if its own timer was more than 60 ms late during the pause.
+
 **A queue of wakeups gained nothing.** A runtime trace of the slowest of the 480 machines had a quarter of its scheduling delay in goroutines that a directive had woken, all at once, only to queue for the permit.
 The commit "scheduler: queue a woken thread for its permit before its goroutine runs" wakes one at a time, and the next commit removes that again. With five nodes at a quarter of a core each, in alternating runs,
 `continue` to `stopped` took 118, 146 and 129 ms against 139, 140 and 142, but the messages a second fell from 12,400, 12,000 and 12,200 to 11,400, 10,300 and 11,400. On two saturated cores it took 142 to 249 ms against 160 to 166.

@@ -34,6 +34,7 @@ type Timing struct {
 
 	P90ReportNs, SlowestDirectiveQueueNs, SlowestNetworkNs int64
 	SlowestEventQueueNs, SlowestLogWaitNs                  int64
+	LastRoundNs, LongestDelayNs                            int64
 	DeliveryRoundCount                                     int
 }
 

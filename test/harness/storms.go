@@ -22,7 +22,8 @@ func RequireSplitCause(ctx context.Context, t *testing.T, client *dapclient.Clie
 	switch timing.CoalescingLimit {
 	case "clock", "recovery":
 	case "time":
-		require.GreaterOrEqual(t, stopped.Time.Sub(time.Unix(0, min(timing.FirstHitUnixNs, timing.OpenUnixNs))), epoch.MinLimitedStopDuration)
+		minDuration := max(epoch.CoalescingTimeout-time.Duration(timing.LongestDelayNs), epoch.MinLimitedStopDuration)
+		require.GreaterOrEqual(t, stopped.Time.Sub(time.Unix(0, min(timing.FirstHitUnixNs, timing.OpenUnixNs))), minDuration)
 	default:
 		require.Empty(t, timing.CoalescingLimit)
 		if !stopped.Complete {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/stop/epoch"
 	"allstop/test/dapclient"
 	"allstop/test/harness"
 )
@@ -22,11 +23,19 @@ def main():
         records = receive_message()
 `)
 	cluster.WaitForLog(build, "started")
-	var outcomes []bool
-	for range 8 {
+	for completeCount := 0; completeCount < 8; {
 		time.Sleep(400 * time.Millisecond) // The sampling interval.
-		outcomes = append(outcomes, harness.DecodeJSON[dapclient.Snapshot](t, cluster.RunAllstop("pause", build, "--json").RequireSuccess(t)).Complete)
+		var snapshot dapclient.Snapshot
+		stall := harness.MeasureStall(func() {
+			snapshot = harness.DecodeJSON[dapclient.Snapshot](t, cluster.RunAllstop("pause", build, "--json").RequireSuccess(t))
+		})
+		if snapshot.Complete {
+			completeCount++
+		} else {
+			t.Logf("partial stop beside a stall of %v: %+v", stall, snapshot.Threads)
+			// That is the least time that any node has for sending its report.
+			require.Greater(t, stall, epoch.StopTimeout-epoch.ReportTimeout, "the stop is partial, and the host has not stalled")
+		}
 		cluster.RunAllstop("resume", build).RequireSuccess(t)
 	}
-	require.NotContains(t, outcomes, false)
 }

@@ -2,15 +2,18 @@ package stops_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/stop/epoch"
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
 )
 
 // Each delivery round adds a hit, so only the budget ends the rounds. When they ran until the deadline, 40 to 70% of the stops were partial.
-// A stall of the host can make any stop partial, so a few may be. The simulation, which has no such stalls, allows none.
+// No round may begin in the half of the budget that the reports get, so a stop is partial only if a node has stalled for all of that half.
+// The simulation, which has no such stalls, allows no partial stop.
 func TestStopsAtABreakpointInAPipelineAreComplete(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	s := e2e.LaunchProgram(t, harness.StartCluster(t, 4), `
@@ -29,14 +32,18 @@ def main():
         send_message(successor, 0)
         sleep_ms(20)
 `, nil)
-	partialCount := 0
+	stallCount, roundCount := 0, 0
 	for range 30 {
 		stopped := s.RequireStop()
+		roundCount += stopped.Timing.DeliveryRoundCount
+		require.Less(t, time.Duration(stopped.Timing.LastRoundNs), epoch.CoalescingTimeout, "%+v", stopped.Timing)
 		if !stopped.AllThreadsStopped {
-			partialCount++
+			stallCount++
 			t.Logf("partial stop: %+v", stopped.Timing)
+			require.GreaterOrEqual(t, stopped.Time.Sub(time.Unix(0, stopped.Timing.OpenUnixNs)), epoch.StopTimeout)
 		}
 		require.NoError(t, s.ContinueBuild(s.Context, stopped.ThreadId))
 	}
-	require.LessOrEqual(t, partialCount, 3)
+	require.Positive(t, roundCount)
+	require.LessOrEqual(t, stallCount, 3)
 }

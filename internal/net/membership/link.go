@@ -2,9 +2,10 @@
 //
 // Every node keeps one session with every controller: a control link, for heartbeats and the frames
 // of an epoch, and a bulk link for the rest. The Agent is the node's end and the Registry the
-// controller's. Frames of one link arrive in order. If either link breaks or is silent, both close,
-// frames under way are lost, and the agent starts a new session. All frames of the old session are
-// handled before any frame of the new one.
+// controller's. The frames of one build on one link are handled in order. The agent handles those of
+// different builds concurrently, and a large report takes the bulk link, so control frames can overtake it.
+// If either link breaks or is silent, both close, frames under way are lost, and the agent starts a new
+// session. All frames of the old session are handled before any frame of the new one.
 //
 // Health is one controller's soft state, and safety never depends on it. Silence is counted only
 // while the observer itself runs, so a stalled or newly started process declares no peer dead.
