@@ -109,6 +109,21 @@ The tests added since e8326789 ran at load averages of 90 to 380, while their Al
 
 `TestControllersCannotGatherInOneOfThreeZones` passed 30 of 30 runs, and `TestDeadlockAmong300Commands` its one run.
 
+## A full run at load averages of up to 300
+
+Two of about 5,800 tests failed at d6bb29c65.
+
+| Failure | Cause | Change and evidence |
+|---|---|---|
+| `TestFrozenCommandCanBeInspected` found `sleep` in the dynamic loader | Its setup waited only for the command line, which a process has from `execve` on. | It waits until that thread's stack has `nanosleep`. 10 of 10 runs passed. |
+| `TestEachBuildIsChargedForItsOwnMemory/many_threads`: a peak of 332 MiB, of the allowed 300 | The product, and **still open**. In two traces of the collector, the heap was largest after the build had been failed, while the collector already had over 40% of the CPU time. Probably the cut of its 42,000 threads allocates without regard to the limit. | None. It is no regression: alone on a shared host, 48a97fea exceeded 300 MiB in 4 of 14 runs, and the present code in 4 of 13. |
+| The same test, `a_growing_thread`: 303 MiB, after the flooded mailbox | **Not found.** The case took 5.5 s, so a heap scan probably waited its 5 s for the memory of the ended build. | None. One of 11 runs waited as long, with a peak of 228 MiB, and none of 11 of 48a97fea. 25 more runs, ready to dump goroutines, never waited. |
+
+The bound is on the process's peak, so the cases after those two failed with them.
+
+With five clusters of that test on the same four cores, `TestStormOpensOneEpoch`, `TestStorms` and `TestStopIsCompleteWhileALargeMessageIsDecoded` failed once, and then passed three, two and three runs without them.
+The last one's node was late while the test's own timer was not, so that test tolerates a stall of the host, but not a starved node. With the binary of 48a97fea it fails in 2 of 2 runs.
+
 ## Review of changed tests
 
 A model that had written none of these changes read them.
