@@ -44,6 +44,7 @@ func (t *supervisedTree) startWatcher(reply supervisor.Reply, workPath string, o
 	w.checkReports = t.newReportCheck()
 	config := intercept.Config{WorkingDirectory: workPath, Handler: observer, ReleaseThread: w.releaseThread, Test: t.test, Identity: t.identity, LauncherTID: w.launcherTID}
 	config.UnifiesDevices = t.overlay != nil && t.overlay.UnifiesDevices
+	config.Layers, _ = observer.(intercept.LayerInspector)
 	if w.answersCalls = t.test != nil || config.UnifiesDevices; t.test != nil {
 		config.Statuses, _ = observer.(intercept.StatusTranslator)
 		config.InterruptThread = w.interruptThread

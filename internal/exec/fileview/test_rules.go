@@ -198,10 +198,15 @@ func (s *Session) isTreeWalk(e *entry, effect intercept.Effect) bool {
 	return (s.getTestOptions() != nil || s.getActionOptions() != nil) && effect&(intercept.FollowsLink|intercept.Writes|intercept.Relinks) == 0
 }
 
-// separateFile replaces the hard link of a test's file or an action's input e to the file cache with a copy, because gzip and others refuse a file with two links.
-// The layer keeps the copy for later tests while such copies take at most a quarter of the capacity. No other action has the same path.
+// needsSeparateFile reports whether e is any file of a test, or a file in the roots of a command other than a known compiler, linker or archiver.
+func (s *Session) needsSeparateFile(e *entry) bool {
+	return s.getTestOptions() != nil || s.isActionPath(e) || e.isInRoot && !s.userFiles.Hints.IsRelocatable
+}
+
+// separateFile replaces the hard link of e to the file cache with a copy if needsSeparateFile holds, because gzip and others refuse a file with two links.
+// The layer keeps the copy for later commands while such copies take at most a quarter of the capacity. No other action has the same path.
 func (s *Session) separateFile(e *entry) error {
-	if s.getTestOptions() == nil && !s.isActionPath(e) || !isRegular(e.fact) || e.layerNode.keptCopySize > 0 {
+	if !s.needsSeparateFile(e) || !isRegular(e.fact) || e.layerNode.keptCopySize > 0 {
 		return nil
 	}
 	defer s.userFiles.waits.beginWait()()

@@ -37,6 +37,8 @@ type Config struct {
 	// UnifiesDevices must be set if the filter is that of InstallStatusFilter. The stat family then shows one device number for all
 	// files of the mount at the command's root.
 	UnifiesDevices bool
+	// Layers may be nil, and is used only with UnifiesDevices.
+	Layers LayerInspector
 	// InterruptThread must request a ptrace stop of thread tid, at which the tracer calls UndoInterruption. It returns false if the agent does not trace tid.
 	InterruptThread func(tid int) bool
 	// LauncherTID is the thread that has installed the filter. Its calls are not those of the command.

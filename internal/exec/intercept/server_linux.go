@@ -53,13 +53,16 @@ type Server struct {
 	firstProcess firstProcess
 	// ownPorts caches isOwnPort.
 	ownPorts map[uint16]bool
-	// inodes is used only with Config.UnifiesDevices.
-	inodes *inodeMap
+	// inodes and lowerDirectories, which is keyed by path, are used only with Config.UnifiesDevices.
+	inodes           *inodeMap
+	lowerDirectories map[string]directoryStatus
 }
 
 // NewServer returns a Server that holds no resource before it is used.
 func NewServer(config Config) *Server {
-	return &Server{config: config, commonWorkingDirectory: config.WorkingDirectory, ownPorts: map[uint16]bool{}, inodes: newInodeMap()}
+	return &Server{
+		config: config, commonWorkingDirectory: config.WorkingDirectory, ownPorts: map[uint16]bool{}, inodes: newInodeMap(), lowerDirectories: map[string]directoryStatus{},
+	}
 }
 
 // Close must follow the end of the process tree. It does not wait for a report in progress.

@@ -26,3 +26,9 @@ type StatusTranslator interface {
 	// TranslateEntries receives a directory of the overlay.
 	TranslateEntries(tid int, path string, entries []DirectoryEntry) error
 }
+
+// LayerInspector is a Handler that adds entries to the lower layer of the command's overlay while the command runs.
+type LayerInspector interface {
+	// IsLowerDirectory reports whether the directory at path, which is as in StatusTranslator, exists only in the lower layer.
+	IsLowerDirectory(path string) bool
+}

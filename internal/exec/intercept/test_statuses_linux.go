@@ -45,7 +45,7 @@ func (s *Server) answerStatusCall(c *call, description statusCall) (*reply, erro
 		followsLink = flags&unix.AT_SYMLINK_NOFOLLOW == 0
 	}
 	name, err := s.memory.readName(c, argument)
-	if err != nil || name == "" && flags&unix.AT_EMPTY_PATH == 0 || flags&^knownFlags != 0 || c.number == unix.SYS_FSTAT && c.getDirectory(argument) < 0 {
+	if err != nil || name == "" && flags&unix.AT_EMPTY_PATH == 0 || flags&^knownFlags != 0 || isInvalidStatxCall(c, flags) || c.number == unix.SYS_FSTAT && c.getDirectory(argument) < 0 {
 		return nil, nil //nolint:nilerr // The kernel refuses these arguments.
 	}
 	lookup := pathLookup{tid: c.tid, descriptor: -1, overridesModes: s.config.Identity != nil && s.config.Identity.UserID == 0}
@@ -74,6 +74,12 @@ func (s *Server) answerStatusCall(c *call, description statusCall) (*reply, erro
 	return answer, nil
 }
 
+// isInvalidStatxCall reports whether c is a statx with both synchronization flags, or with the reserved bit in its mask.
+func isInvalidStatxCall(c *call, flags uint32) bool {
+	const maskIndex, syncFlags = 3, unix.AT_STATX_FORCE_SYNC | unix.AT_STATX_DONT_SYNC
+	return c.number == unix.SYS_STATX && (flags&syncFlags == syncFlags || c.arguments[maskIndex]&unix.STATX__RESERVED != 0)
+}
+
 // unifyDevice gives lookup.status the device of the command's root. It returns false if the kernel's own result is right.
 func (s *Server) unifyDevice(lookup *pathLookup) (isTranslated bool, err error) {
 	if !lookup.isInOverlay() {
@@ -85,7 +91,30 @@ func (s *Server) unifyDevice(lookup *pathLookup) (isTranslated bool, err error) 
 	if identity := s.config.Identity; identity != nil {
 		x.Uid, x.Gid = identity.UserID, identity.GroupID
 	}
+	if lookup.isDirectory() && s.config.Layers != nil {
+		s.restoreDirectoryStatus(lookup)
+	}
 	return true, nil
+}
+
+// directoryStatus holds the fields that tar compares before and after it reads the entries of a directory.
+type directoryStatus struct {
+	changeTime unix.StatxTimestamp
+	size       uint64
+}
+
+// restoreDirectoryStatus gives a directory of the lower layer the directoryStatus of its first lookup. Only the Handler can have changed
+// that since, because a change by the command copies the directory to the upper layer.
+func (s *Server) restoreDirectoryStatus(lookup *pathLookup) {
+	path, err := s.readAgentPath(lookup.descriptor)
+	if err != nil || !s.config.Layers.IsLowerDirectory(path) {
+		return
+	}
+	if first, exists := s.lowerDirectories[path]; exists {
+		lookup.status.Ctime, lookup.status.Size = first.changeTime, first.size
+	} else {
+		s.lowerDirectories[path] = directoryStatus{lookup.status.Ctime, lookup.status.Size}
+	}
 }
 
 // translateTestStatus gives lookup.status the values of the test's client. It returns false if the kernel's own result is right.
