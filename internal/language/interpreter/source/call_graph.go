@@ -3,65 +3,178 @@ package source
 import (
 	"slices"
 
+	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
 )
 
-// anyValue stands for a callee that is known only at run time. It calls each function that is used as a value or by top-level code.
-// Each variable, parameter and field calls it in turn.
-const anyValue = ""
+const (
+	// anyValue stands for a callee that is known only at run time. It calls each function that is used as a value or by top-level code.
+	// Each variable, parameter and field calls it in turn.
+	anyValue = ""
+	// anyMethod is called with each method. It calls anyValue if a struct may have a field with a computed name, which can be that of a method.
+	anyMethod = "."
+)
 
-// callGraph maps a name to the names of the top-level functions that call it. It ignores files and scopes, and
-// counts a nested function as part of the one around it. It therefore has extra edges. It lacks only the calls of a field
-// whose name is computed, as in struct(**fields), for which a hit can fall into the next stop.
-type callGraph map[string]map[string]bool
-
-func (g callGraph) addEdge(caller, callee string) {
-	if g[callee] == nil {
-		g[callee] = map[string]bool{}
-	}
-	g[callee][caller] = true
+// leafBuiltins call no function of the program, whatever their arguments are. A builtin that is not listed calls anyValue.
+var leafBuiltins = []string{
+	"abs", "all", "any", "bool", "breakpoint", "bytes", "call_client", "cancel_thread", "chr", "compute_sha256", "dict", "dir", "enumerate",
+	"fail", "float", "flush_artifact", "get_current_thread", "get_node", "get_param", "get_source", "get_time_ms", "getattr", "glob_sources",
+	"hasattr", "hash", "int", "join_thread", "len", "list", "ord", "parse_dyndeps", "print", "publish_value", "range", "read_artifact",
+	"receive_message", "repr", "reversed", "run_command", "run_in_tree", "run_on_client", "run_on_user_files", "save_checkpoint",
+	"send_message", "set", "sleep_ms", "sleep_until_ms", "str", "struct", "sync_artifact", "tuple", "type", "wait_any_thread",
+	"write_artifact", "write_tree", "zip",
 }
 
-// addCalls adds the names in root, which is part of caller.
-func (g callGraph) addCalls(caller string, root syntax.Node) {
-	// classified holds the identifiers that are not used as values. A node is visited before its children.
-	classified := map[*syntax.Ident]bool{}
-	syntax.Walk(root, func(node syntax.Node) bool {
-		switch node := node.(type) {
-		case *syntax.LoadStmt:
-			for index, name := range node.From {
-				g.addEdge(node.To[index].Name, name.Name)
-			}
-			return false
-		case *syntax.DefStmt:
-			if caller == anyValue {
-				g.addCalls(node.Name.Name, node)
-				return false
-			}
-			classified[node.Name] = true
-		case *syntax.CallExpr:
-			callee := findCalleeName(node)
-			if callee == nil || mayCallArgument(callee.Name, node.Args) {
-				g.addEdge(caller, anyValue)
-			}
-			if callee == nil {
-				break
-			}
-			classified[callee] = true
-			g.addEdge(caller, callee.Name)
-			if entry := findEntryArgument(callee.Name, node.Args); entry != nil {
-				if classified[entry] = true; callee.Name == "continue_as" {
-					g.addEdge(caller, entry.Name)
+// leafMethods are the methods of strings and containers, none of which calls a function.
+var leafMethods = slices.Concat(starlark.String("").AttrNames(), new(starlark.List).AttrNames(), new(starlark.Dict).AttrNames(), new(starlark.Set).AttrNames())
+
+// edgeSet maps a name to the names that have an edge to it.
+type edgeSet map[string]map[string]bool
+
+func (s edgeSet) addEdge(caller, callee string) {
+	if s[callee] == nil {
+		s[callee] = map[string]bool{}
+	}
+	s[callee][caller] = true
+}
+
+// findPredecessors returns names, and each name that has a path to one of them in the union of edgeSets.
+func findPredecessors(names []string, edgeSets ...edgeSet) map[string]bool {
+	pendingNames, isFound := slices.Clone(names), map[string]bool{}
+	for index := 0; index < len(pendingNames); index++ {
+		if name := pendingNames[index]; !isFound[name] {
+			isFound[name] = true
+			for _, edges := range edgeSets {
+				for caller := range edges[name] {
+					pendingNames = append(pendingNames, caller)
 				}
 			}
+		}
+	}
+	return isFound
+}
+
+// callGraph has the calls and spawns of top-level functions. It ignores files and scopes, and counts a nested function as part
+// of the one around it, so it has extra edges. A call goes to anyValue unless its form proves which function it runs.
+type callGraph struct{ calls, spawns edgeSet }
+
+// fileAnalysis adds the edges of one file.
+type fileAnalysis struct {
+	callGraph
+	// functionNames are the names that a def or a load binds.
+	functionNames map[string]bool
+	// otherNames are the names that occur other than as a callee, which includes each binding.
+	otherNames map[string]bool
+	// classified holds the identifiers that are not used as values. A node is visited before its children.
+	classified map[*syntax.Ident]bool
+}
+
+func (g callGraph) addFile(file *syntax.File) {
+	a := fileAnalysis{g, map[string]bool{}, map[string]bool{}, map[*syntax.Ident]bool{}}
+	syntax.Walk(file, func(node syntax.Node) bool {
+		switch node := node.(type) {
+		case *syntax.LoadStmt:
+			for _, name := range node.To {
+				a.functionNames[name.Name] = true
+			}
+		case *syntax.DefStmt:
+			a.functionNames[node.Name.Name] = true
+		case *syntax.CallExpr:
+			if callee := findCalleeName(node); callee != nil {
+				a.classified[callee] = true
+			}
 		case *syntax.Ident:
-			if !classified[node] {
-				g.addEdge(anyValue, node.Name)
-				g.addEdge(node.Name, anyValue)
+			if !a.classified[node] {
+				a.otherNames[node.Name] = true
 			}
 		}
 		return true
 	})
+	if a.otherNames["struct"] {
+		g.calls.addEdge(anyMethod, anyValue)
+	}
+	a.addCalls(anyValue, file)
+}
+
+// addCalls adds the names in root, which is part of caller.
+func (a fileAnalysis) addCalls(caller string, root syntax.Node) {
+	syntax.Walk(root, func(node syntax.Node) bool {
+		switch node := node.(type) {
+		case *syntax.LoadStmt:
+			for index, name := range node.From {
+				a.calls.addEdge(node.To[index].Name, name.Name)
+			}
+			return false
+		case *syntax.DefStmt:
+			if caller == anyValue {
+				a.addCalls(node.Name.Name, node)
+				return false
+			}
+			a.classified[node.Name] = true
+		case *syntax.CallExpr:
+			if callee := findCalleeName(node); callee != nil {
+				a.calls.addEdge(caller, callee.Name)
+			}
+			if !a.addKnownCall(caller, node) {
+				a.calls.addEdge(caller, anyValue)
+			}
+		case *syntax.Ident:
+			if !a.classified[node] {
+				a.calls.addEdge(anyValue, node.Name)
+				a.calls.addEdge(node.Name, anyValue)
+			}
+		}
+		return true
+	})
+}
+
+// addKnownCall adds the edges that call needs besides the one to its callee's name, and reports whether they are complete.
+func (a fileAnalysis) addKnownCall(caller string, call *syntax.CallExpr) bool {
+	if field, isField := call.Fn.(*syntax.DotExpr); isField {
+		a.calls.addEdge(caller, anyMethod)
+		return slices.Contains(leafMethods, field.Name.Name)
+	}
+	callee, isName := call.Fn.(*syntax.Ident)
+	if !isName {
+		return false
+	}
+	hasOnlyPositionalArguments := !slices.ContainsFunc(call.Args, func(argument syntax.Expr) bool {
+		keyword, isBinary := argument.(*syntax.BinaryExpr)
+		return isBinary && keyword.Op == syntax.EQ || isExpansion(argument)
+	})
+	switch callee.Name {
+	case "min", "max":
+		return hasOnlyPositionalArguments
+	case "sorted":
+		return hasOnlyPositionalArguments && len(call.Args) == 1
+	case "continue_as":
+		return a.addEntry(a.calls, caller, callee.Name, call.Args)
+	case "spawn_thread":
+		return a.addEntry(a.spawns, caller, callee.Name, call.Args)
+	case "struct":
+		if slices.ContainsFunc(call.Args, isExpansion) {
+			a.calls.addEdge(anyMethod, anyValue)
+		}
+	}
+	return a.functionNames[callee.Name] || slices.Contains(leafBuiltins, callee.Name)
+}
+
+// addEntry adds an edge to the entry function in arguments, if that is a name and the file does not shadow builtinName.
+func (a fileAnalysis) addEntry(edges edgeSet, caller, builtinName string, arguments []syntax.Expr) bool {
+	if len(arguments) == 0 || a.otherNames[builtinName] {
+		return false
+	}
+	entry, isName := arguments[0].(*syntax.Ident)
+	if isName {
+		a.classified[entry] = true
+		edges.addEdge(caller, entry.Name)
+	}
+	return isName
+}
+
+func isExpansion(argument syntax.Expr) bool {
+	expansion, isUnary := argument.(*syntax.UnaryExpr)
+	return isUnary && (expansion.Op == syntax.STAR || expansion.Op == syntax.STARSTAR)
 }
 
 // findCalleeName returns the name of the function, field or method that call calls, or nil.
@@ -73,47 +186,38 @@ func findCalleeName(call *syntax.CallExpr) *syntax.Ident {
 	return name
 }
 
-// mayCallArgument reports whether calleeName is a builtin that may get a key function in arguments.
-func mayCallArgument(calleeName string, arguments []syntax.Expr) bool {
-	return calleeName == "sorted" && len(arguments) > 1 || (calleeName == "min" || calleeName == "max") && slices.ContainsFunc(arguments, func(argument syntax.Expr) bool {
-		keyword, isBinary := argument.(*syntax.BinaryExpr)
-		expansion, isUnary := argument.(*syntax.UnaryExpr)
-		return isBinary && keyword.Op == syntax.EQ || isUnary && expansion.Op == syntax.STARSTAR
-	})
-}
-
-// findEntryArgument returns the name that a call of calleeName makes the entry function of a thread, or nil.
-func findEntryArgument(calleeName string, arguments []syntax.Expr) (entry *syntax.Ident) {
-	if len(arguments) > 0 && (calleeName == "spawn_thread" || calleeName == "continue_as") {
-		entry, _ = arguments[0].(*syntax.Ident)
-	}
-	return entry
-}
-
 // FindReachingEntries returns, for each index of Functions, whether a thread with that entry function may reach
-// one of sites, or call one of builtinNames.
+// one of sites or call one of builtinNames, or may spawn or wake a thread that does.
+// It omits the end of a thread whose joiner only spawns such a thread, since that would select every thread of nearly every program.
 func (x *Index) FindReachingEntries(sites []int, builtinNames ...string) []bool {
-	pendingNames := slices.Clone(builtinNames)
+	names := slices.Clone(builtinNames)
 	for _, index := range sites {
 		site := x.Sites[index]
 		for _, function := range x.Functions {
 			if function.IsTopLevel && function.File == site.file && function.Line <= site.line && site.line <= function.endLine {
-				pendingNames = append(pendingNames, function.Name)
+				names = append(names, function.Name)
 			}
 		}
 	}
-	isReaching := map[string]bool{}
-	for index := 0; index < len(pendingNames); index++ {
-		if name := pendingNames[index]; !isReaching[name] {
-			isReaching[name] = true
-			for caller := range x.callers[name] {
-				pendingNames = append(pendingNames, caller)
-			}
-		}
+	calls, spawns := x.callGraph.calls, x.callGraph.spawns
+	if x.hasCommonEntry(findPredecessors(names, calls, spawns), findPredecessors([]string{"receive_message"}, calls)) {
+		names = append(names, "send_message")
 	}
+	// The end of any thread may wake a joiner.
+	hasReachingJoiner := x.hasCommonEntry(findPredecessors(names, calls), findPredecessors([]string{"join_thread", "wait_any_thread"}, calls))
+	reachingNames := findPredecessors(names, calls, spawns)
 	entries := make([]bool, len(x.Functions))
 	for index, function := range x.Functions {
-		entries[index] = isReaching[function.Name] || !function.isDef && isReaching[anyValue]
+		entries[index] = hasReachingJoiner || function.isAmong(reachingNames)
 	}
 	return entries
+}
+
+// hasCommonEntry reports whether a top-level function is in both sets of names.
+func (x *Index) hasCommonEntry(first, second map[string]bool) bool {
+	return slices.ContainsFunc(x.Functions, func(f *Function) bool { return f.IsTopLevel && f.isAmong(first) && f.isAmong(second) })
+}
+
+func (f *Function) isAmong(names map[string]bool) bool {
+	return names[f.Name] || !f.isDef && names[anyValue]
 }

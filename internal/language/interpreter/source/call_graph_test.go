@@ -12,12 +12,16 @@ func TestEntriesThatReachABreakpoint(t *testing.T) {
 	const library = "def target():\n    pass\n"
 	const header = "load(\"library.star\", alias = \"target\")\ndef unrelated():\n    len([])\n"
 	for text, expected := range map[string][]string{
-		"def main():\n    spawn_thread(alias)":                                                      {"target"},
+		"def main():\n    spawn_thread(alias)":                                                      {"target", "main"},
+		"def main():\n    join_thread(spawn_thread(alias))":                                         {"target", "main"},
+		"def main():\n    join_thread(spawn_thread(unrelated))\n    alias()":                        {"target", "unrelated", "main"},
+		"def serve():\n    alias(receive_message())\ndef main():\n    send_message(1, 2)":           {"target", "serve", "main"},
+		"def serve():\n    receive_message()\ndef main():\n    send_message(1, 2)":                  {"target"},
 		"def main():\n    continue_as(alias)":                                                       {"target", "main"},
 		"def helper():\n    alias()\n    helper()\ndef main():\n    helper()":                       {"target", "helper", "main"},
 		"def main():\n    def nested():\n        alias()\n    nested()":                             {"target", "main"},
 		"def main():\n    breakpoint()":                                                             {"target", "main"},
-		"def run(callee):\n    callee()\ndef main():\n    spawn_thread(run, alias)":                 {"target", "run"},
+		"def run(callee):\n    callee()\ndef main():\n    spawn_thread(run, alias)":                 {"target", "run", "main"},
 		"table = [lambda: alias()]\ndef main():\n    table[0]()":                                    {"target", "main"},
 		"def make():\n    return lambda: alias()\nvalue = make()\ndef main():\n    value()":         {"target", "make", "main"},
 		"def make():\n    return struct(field = alias)\ndef main():\n    receive_message().field()": {"target", "main"},

@@ -47,7 +47,7 @@ type Index struct {
 	Sites     []Site
 
 	functionIndexes map[syntax.Position]uint32
-	callers         callGraph
+	callGraph       callGraph
 	// comprehensions maps the position of each variable of a comprehension to its scope.
 	comprehensions map[syntax.Position]comprehensionScope
 }
@@ -67,7 +67,7 @@ func NewIndex(modules []*pb.Module) (*Index, error) {
 	index := &Index{
 		Files:           map[string]*syntax.File{},
 		functionIndexes: map[syntax.Position]uint32{},
-		callers:         callGraph{},
+		callGraph:       callGraph{edgeSet{}, edgeSet{}},
 		comprehensions:  map[syntax.Position]comprehensionScope{},
 	}
 	for _, module := range modules {
@@ -79,7 +79,7 @@ func NewIndex(modules []*pb.Module) (*Index, error) {
 			return nil, err
 		}
 		index.Files[file.Path] = file
-		index.callers.addCalls(anyValue, file)
+		index.callGraph.addFile(file)
 		index.addFile(file)
 	}
 	return index, nil
