@@ -23,6 +23,8 @@ type debuggedBuild struct {
 	cluster          *harness.Cluster
 	build, directory string
 	output           string
+	programPath      string
+	breakpointLine   int
 }
 
 // attachToProgram sets breakpoints on the line of source that ends in "# break", and lets the program start.
@@ -34,7 +36,8 @@ func attachToProgram(t *testing.T, source string, breakpoints ...dap.SourceBreak
 	path := harness.WriteProgram(t, source)
 	b.build = harness.DecodeJSON[dapclient.Build](t, b.cluster.RunAllstop("run", path, "--detach", "--json").RequireSuccess(t)).Build
 	for index := range breakpoints {
-		breakpoints[index].Line = dapclient.FindLine(source, "# break")
+		b.programPath, b.breakpointLine = path, dapclient.FindLine(source, "# break")
+		breakpoints[index].Line = b.breakpointLine
 	}
 	b.Client = b.cluster.StartAdapter()
 	arguments := dapclient.Object{"build": b.build, "config": b.cluster.ConfigPath, "workspace": strings.TrimSuffix(path, "/build.star")}
@@ -150,6 +153,26 @@ def main(): join_thread(spawn_thread(count, labels = {"os": "linux"}))
 			require.NotContains(t, b.cluster.RunAllstop("logs", b.build).RequireSuccess(t), "message")
 		})
 	}
+}
+
+func TestEditedLogpointShowsAPassOnceAfterACrash(t *testing.T) {
+	b := attachToProgram(t, `
+def count():
+    wait_for_file(START)
+    print("counting on", get_node().name)
+    for number in range(2):
+        last_number = number  # break
+        run_command(["sh", "-c", "until [ -e %s ]; do sleep 0.05; done" % NEXT])
+    print("counted")
+def main(): join_thread(spawn_thread(count, labels = {"os": "linux"}))
+`, dap.SourceBreakpoint{LogMessage: "old message {number};"})
+	b.waitForOutput("old message 0;")
+	require.NoError(t, b.SetBreakpoints(harness.NewContext(t), b.programPath, dap.SourceBreakpoint{Line: b.breakpointLine, LogMessage: "new message {number};"}))
+	b.cluster.KillMember(b.findPrintingNode("counting on"))
+	e2e.CreateFile(t, b.directory+"/next")
+	output := b.waitForOutput("counted")
+	require.Equal(t, 1, strings.Count(output, "message 0;"), output)
+	require.Equal(t, 1, strings.Count(output, "message 1;"), output)
 }
 
 func TestAttachedSessionGetsTheLinesOfAFailover(t *testing.T) {
