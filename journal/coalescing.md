@@ -105,7 +105,7 @@ The coordinator began a delivery round as long as any budget was left, and a rou
 - A node knows the delay of its directive from heartbeats, so no clock is shared. It ends its waits at 115 ms less that delay, since its report may be as late. Turns that begin later get a quarter of what remains, and at least 10 ms.
   A node that learns of the stop after 230 ms gets a whole budget, because only the next revision can show it anyway.
 - No round begins after 115 ms, or unless 2.5 times the transit time of its slowest node remains: one round trip for the directive and the report, and one for the commit of a hit.
-- A node waits for the sleeps and turns of **candidates** only, and for the marker only while it has one. A candidate has no hit yet, and its entry function reaches a breakpoint in the program's call graph, or [may spawn or wake a thread that does](bugs/call-graph-misses-calls.md). After a failure, every thread is one.
+- A node waits for the sleeps and turns of **candidates** only, and for the marker only while it has one. A candidate has no hit yet, and its entry function reaches a breakpoint in the program's call graph, or [may spawn a thread that does](bugs/call-graph-misses-calls.md). After a failure, every thread is one.
 - The waker's marker follows the envelopes that existed when its threads had had their turns, not all later traffic.
 - A thread that has been woken, or waits for a permit, has not left its safe point. The gate parks it without running it, and builds the report in the same hold of the lock.
 - The commit of a hit goes to all backups at once, past the throttles and the window of four frames.

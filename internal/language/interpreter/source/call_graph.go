@@ -28,35 +28,30 @@ var leafBuiltins = []string{
 // leafMethods are the methods of strings and containers, none of which calls a function.
 var leafMethods = slices.Concat(starlark.String("").AttrNames(), new(starlark.List).AttrNames(), new(starlark.Dict).AttrNames(), new(starlark.Set).AttrNames())
 
-// edgeSet maps a name to the names that have an edge to it.
-type edgeSet map[string]map[string]bool
+// callGraph maps a name to the names of the top-level functions that call or spawn it. It ignores files and scopes, and counts a nested
+// function as part of the one around it, so it has extra edges. A call goes to anyValue unless its form proves which function it runs.
+type callGraph map[string]map[string]bool
 
-func (s edgeSet) addEdge(caller, callee string) {
-	if s[callee] == nil {
-		s[callee] = map[string]bool{}
+func (g callGraph) addEdge(caller, callee string) {
+	if g[callee] == nil {
+		g[callee] = map[string]bool{}
 	}
-	s[callee][caller] = true
+	g[callee][caller] = true
 }
 
-// findPredecessors returns names, and each name that has a path to one of them in the union of edgeSets.
-func findPredecessors(names []string, edgeSets ...edgeSet) map[string]bool {
+// findCallers returns names, and each name that has a path to one of them.
+func (g callGraph) findCallers(names []string) map[string]bool {
 	pendingNames, isFound := slices.Clone(names), map[string]bool{}
 	for index := 0; index < len(pendingNames); index++ {
 		if name := pendingNames[index]; !isFound[name] {
 			isFound[name] = true
-			for _, edges := range edgeSets {
-				for caller := range edges[name] {
-					pendingNames = append(pendingNames, caller)
-				}
+			for caller := range g[name] {
+				pendingNames = append(pendingNames, caller)
 			}
 		}
 	}
 	return isFound
 }
-
-// callGraph has the calls and spawns of top-level functions. It ignores files and scopes, and counts a nested function as part
-// of the one around it, so it has extra edges. A call goes to anyValue unless its form proves which function it runs.
-type callGraph struct{ calls, spawns edgeSet }
 
 // fileAnalysis adds the edges of one file.
 type fileAnalysis struct {
@@ -91,7 +86,7 @@ func (g callGraph) addFile(file *syntax.File) {
 		return true
 	})
 	if a.otherNames["struct"] {
-		g.calls.addEdge(anyMethod, anyValue)
+		g.addEdge(anyMethod, anyValue)
 	}
 	a.addCalls(anyValue, file)
 }
@@ -102,7 +97,7 @@ func (a fileAnalysis) addCalls(caller string, root syntax.Node) {
 		switch node := node.(type) {
 		case *syntax.LoadStmt:
 			for index, name := range node.From {
-				a.calls.addEdge(node.To[index].Name, name.Name)
+				a.addEdge(node.To[index].Name, name.Name)
 			}
 			return false
 		case *syntax.DefStmt:
@@ -113,15 +108,15 @@ func (a fileAnalysis) addCalls(caller string, root syntax.Node) {
 			a.classified[node.Name] = true
 		case *syntax.CallExpr:
 			if callee := findCalleeName(node); callee != nil {
-				a.calls.addEdge(caller, callee.Name)
+				a.addEdge(caller, callee.Name)
 			}
 			if !a.addKnownCall(caller, node) {
-				a.calls.addEdge(caller, anyValue)
+				a.addEdge(caller, anyValue)
 			}
 		case *syntax.Ident:
 			if !a.classified[node] {
-				a.calls.addEdge(anyValue, node.Name)
-				a.calls.addEdge(node.Name, anyValue)
+				a.addEdge(anyValue, node.Name)
+				a.addEdge(node.Name, anyValue)
 			}
 		}
 		return true
@@ -131,7 +126,7 @@ func (a fileAnalysis) addCalls(caller string, root syntax.Node) {
 // addKnownCall adds the edges that call needs besides the one to its callee's name, and reports whether they are complete.
 func (a fileAnalysis) addKnownCall(caller string, call *syntax.CallExpr) bool {
 	if field, isField := call.Fn.(*syntax.DotExpr); isField {
-		a.calls.addEdge(caller, anyMethod)
+		a.addEdge(caller, anyMethod)
 		return slices.Contains(leafMethods, field.Name.Name)
 	}
 	callee, isName := call.Fn.(*syntax.Ident)
@@ -147,27 +142,25 @@ func (a fileAnalysis) addKnownCall(caller string, call *syntax.CallExpr) bool {
 		return hasOnlyPositionalArguments
 	case "sorted":
 		return hasOnlyPositionalArguments && len(call.Args) == 1
-	case "continue_as":
-		return a.addEntry(a.calls, caller, callee.Name, call.Args)
-	case "spawn_thread":
-		return a.addEntry(a.spawns, caller, callee.Name, call.Args)
+	case "continue_as", "spawn_thread":
+		return a.addEntry(caller, callee.Name, call.Args)
 	case "struct":
 		if slices.ContainsFunc(call.Args, isExpansion) {
-			a.calls.addEdge(anyMethod, anyValue)
+			a.addEdge(anyMethod, anyValue)
 		}
 	}
 	return a.functionNames[callee.Name] || slices.Contains(leafBuiltins, callee.Name)
 }
 
 // addEntry adds an edge to the entry function in arguments, if that is a name and the file does not shadow builtinName.
-func (a fileAnalysis) addEntry(edges edgeSet, caller, builtinName string, arguments []syntax.Expr) bool {
+func (a fileAnalysis) addEntry(caller, builtinName string, arguments []syntax.Expr) bool {
 	if len(arguments) == 0 || a.otherNames[builtinName] {
 		return false
 	}
 	entry, isName := arguments[0].(*syntax.Ident)
 	if isName {
 		a.classified[entry] = true
-		edges.addEdge(caller, entry.Name)
+		a.addEdge(caller, entry.Name)
 	}
 	return isName
 }
@@ -187,8 +180,8 @@ func findCalleeName(call *syntax.CallExpr) *syntax.Ident {
 }
 
 // FindReachingEntries returns, for each index of Functions, whether a thread with that entry function may reach
-// one of sites or call one of builtinNames, or may spawn or wake a thread that does.
-// It omits the end of a thread whose joiner only spawns such a thread, since that would select every thread of nearly every program.
+// one of sites or call one of builtinNames, or may spawn a thread that does. Messages and joins are not edges, since their
+// receivers are unknown: a stop awaits those that are under way by its marker and delivery rounds.
 func (x *Index) FindReachingEntries(sites []int, builtinNames ...string) []bool {
 	names := slices.Clone(builtinNames)
 	for _, index := range sites {
@@ -199,25 +192,10 @@ func (x *Index) FindReachingEntries(sites []int, builtinNames ...string) []bool 
 			}
 		}
 	}
-	calls, spawns := x.callGraph.calls, x.callGraph.spawns
-	if x.hasCommonEntry(findPredecessors(names, calls, spawns), findPredecessors([]string{"receive_message"}, calls)) {
-		names = append(names, "send_message")
-	}
-	// The end of any thread may wake a joiner.
-	hasReachingJoiner := x.hasCommonEntry(findPredecessors(names, calls), findPredecessors([]string{"join_thread", "wait_any_thread"}, calls))
-	reachingNames := findPredecessors(names, calls, spawns)
+	isReaching := x.callGraph.findCallers(names)
 	entries := make([]bool, len(x.Functions))
 	for index, function := range x.Functions {
-		entries[index] = hasReachingJoiner || function.isAmong(reachingNames)
+		entries[index] = isReaching[function.Name] || !function.isDef && isReaching[anyValue]
 	}
 	return entries
-}
-
-// hasCommonEntry reports whether a top-level function is in both sets of names.
-func (x *Index) hasCommonEntry(first, second map[string]bool) bool {
-	return slices.ContainsFunc(x.Functions, func(f *Function) bool { return f.IsTopLevel && f.isAmong(first) && f.isAmong(second) })
-}
-
-func (f *Function) isAmong(names map[string]bool) bool {
-	return names[f.Name] || !f.isDef && names[anyValue]
 }

@@ -14,8 +14,7 @@ func TestEntriesThatReachABreakpoint(t *testing.T) {
 	for text, expected := range map[string][]string{
 		"def main():\n    spawn_thread(alias)":                                                      {"target", "main"},
 		"def main():\n    join_thread(spawn_thread(alias))":                                         {"target", "main"},
-		"def main():\n    join_thread(spawn_thread(unrelated))\n    alias()":                        {"target", "unrelated", "main"},
-		"def serve():\n    alias(receive_message())\ndef main():\n    send_message(1, 2)":           {"target", "serve", "main"},
+		"def serve():\n    alias(receive_message())\ndef main():\n    send_message(1, 2)":           {"target", "serve"},
 		"def serve():\n    receive_message()\ndef main():\n    send_message(1, 2)":                  {"target"},
 		"def main():\n    continue_as(alias)":                                                       {"target", "main"},
 		"def helper():\n    alias()\n    helper()\ndef main():\n    helper()":                       {"target", "helper", "main"},

@@ -67,7 +67,7 @@ func NewIndex(modules []*pb.Module) (*Index, error) {
 	index := &Index{
 		Files:           map[string]*syntax.File{},
 		functionIndexes: map[syntax.Position]uint32{},
-		callGraph:       callGraph{edgeSet{}, edgeSet{}},
+		callGraph:       callGraph{},
 		comprehensions:  map[syntax.Position]comprehensionScope{},
 	}
 	for _, module := range modules {
