@@ -25,7 +25,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 
 | What | Entry |
 |---|---|
-| On 600 machines, 3 stops in 1,000 are incomplete, and the goal is 1. An attach at a cold start can take over 1 s. | [late-reports](late-reports.md), [cold-attach](cold-attach.md) |
+| On 480 busy machines, 4 to 5 stops in 100 are partial, and the goal is 1 in 1,000. An attach at a cold start can take over 1 s. | [stops-at-full-size](stops-at-full-size.md), [cold-attach](cold-attach.md) |
 | A light user's commands get half of a core beside message-heavy builds, and those of the same user a fifth. Each edge of a chain costs 20 ms more than with `ninja`. | [fair-shares](fair-shares.md#left-open), [pool-scheduling](pool-scheduling.md#short-edges-on-the-client) |
 | An edge costs the daemons more CPU time than its target. No one part is worth a redesign. | [command-cost](command-cost.md#what-is-left), [user-files](user-files.md#cpu-time-of-an-edge) |
 | A build from a warm cache is about as fast as with `ccache`, and the target is twice as fast. That needs lookups without threads, and a faster start of a build. | [shared-cache](shared-cache.md#the-cost-of-a-hit) |
@@ -72,6 +72,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [stops-at-full-size](stops-at-full-size.md) | What made stops partial on 480 machines, the changes against that, and what is left |
 | [report-timing](report-timing.md) | How a late report records its cause |
 | [lag-verdicts](lag-verdicts.md) | A node is blamed only for its own delay |
+| [saturated-agent](saturated-agent.md) | What a stop waits for inside an agent whose core is saturated |
 | [saturated-nodes](saturated-nodes.md) | Leaving a machine that cannot carry its share |
 | [cold-attach](cold-attach.md) | Where an attach spends its time while 40 builds start, and finding a coordinator without Raft |
 | [idle-level](idle-level.md) | What a member keeps after its load has ended |

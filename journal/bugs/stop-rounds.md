@@ -4,7 +4,7 @@ Ids: stop-rounds, pipeline-breakpoint-gives-partial-stops, storm-waits-for-unrel
 
 **Found by** testers of e8326789.
 
-**Symptom.** A breakpoint in a pipeline of 400 threads makes 40 to 70% of the stops partial, on four idle nodes. A storm beside unrelated sleeping threads takes up to three times as long as at 814fc310. While a build with 300,000 threads on one node stops, 7 of 8 stops of a small build with the same coordinator are partial. [At full size](../where-the-time-goes.md), 5 to 12% are.
+**Symptom.** A breakpoint in a pipeline of 400 threads makes 40 to 70% of the stops partial, on four idle nodes. A storm beside unrelated sleeping threads takes up to three times as long as at 814fc310. While a build with 300,000 threads on one node stops, 7 of 8 stops of a small build with the same coordinator are partial. [At full size](../where-the-time-goes.md), 5 to 12% are, and 4 to 5% after the fix.
 
 **Cause.** Each delivery round added a hit, so the coordinator started another until the deadline. A node counted its time for coalescing from the arrival of its directive, and waited for the sleeps and turns of all threads. One reader served all builds of a controller on a node, and built whole reports.
 
