@@ -65,6 +65,11 @@ Two smaller changes:
 | A longer interval on a saturated node | The slowest machine sent only 450 packets a second, since its round trips were long already. |
 | Less allocation in the interpreter | The profile of a real worker is flat: 38% Starlark with its builtins, 24% reading links, 16% Go's scheduler, 9% writing, 3% marking. The slowest machine caused most partial stops with `GOGC=800` too. |
 
+## On 480 machines
+
+In three alternating runs, a worker had 5,000 to 5,100 TCP segments a second, against 9,500 to 9,800 at e8326789. The kernel and the tunnel fell from 24 to 15% of its core, and messages arrived no later.
+Those runs [include all other changes](where-the-time-goes.md), of which none aims at a worker's packets as much.
+
 ## What is left
 
 A node writes about 250 packets of logs a second, where two links need 125. Of the rest, those that were traced are mostly hedges and the changes of primaries that follow them.

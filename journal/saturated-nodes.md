@@ -61,6 +61,7 @@ At `--load 5` the pool is near the limits of the last condition, which is probab
 
 ## What remains
 
+- On 480 machines the rule named 7 or 8 nodes in a minute, and [4.4% of the stops were still partial](stops-at-full-size.md#what-stands-in-the-way). Its gain there was not measured by itself.
 - Most remaining misses come from bursts of a second or two in which the host steals half of a core or more. They are over before any move.
 - A node whose packets saturate its kernel looks like a slow machine while its agent stays under half of the core. One of the twelve verdicts above was for a node with 1.5 times the median's packets. A shard leaves at most three lagging nodes.
 - `/proc/stat` does not show a cgroup's CPU quota. Only the rule for stalls covers that.

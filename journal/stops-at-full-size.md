@@ -52,7 +52,8 @@ The third set had about a dozen such machines, and controllers that lost up to 6
 That is not the limit of the hardware: no round of the barrier took 230 ms in those runs. Its responder needs microseconds of a core, and a busy agent shares what the host leaves between its threads, its tunnel and the stop.
 On a core that is two thirds stolen, [work on the path of a stop takes about 16 times its CPU time](saturated-agent.md). The barrier has few rounds, though, and covers only 300 of the machines.
 
-A saturated node is left only after its first miss, and by then it has missed 4 to 20 stops. A new pool has to find the same machines again. @STEADY@
+A saturated node is left only after its first miss, and by then it has missed up to 22 stops. I expected a pool that runs longer to have found its bad machines.
+In a run of 200 s, 4.3% of the stops were partial too, and no fewer in its last minutes than in the first: 61 different nodes were late.
 
 | Design | State |
 |---|---|

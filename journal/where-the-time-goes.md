@@ -70,9 +70,11 @@ In the 2 to 4 s around a late report, the host took 32 to 34% of that node's cor
 | Case | e8326789 | 62b20c7a |
 |---|---|---|
 | `--traffic coalescing --duration 25s`: pipelines, and storms beside sleepers | 158 of 396 partial, beside a barrier of 97 / 264 | 20 of 492, beside 34 / 115 |
-| The mixed traffic for 200 s | Not run | @LONG@ |
-| A zone with 160 nodes and two controllers is cut off at peak load | 12 to 27 s, [on other machines](#at-the-limits-1) | @ZONE@ |
+| The mixed traffic for 200 s | Not run | 173 of 4,042 partial, beside 36 / 120 |
+| A zone with 160 nodes, two controllers and the leader is cut off at peak load | The next complete stop after 12 to 27 s, and 82 verdicts of `lag` within 20 s, on other machines | After 9.3 s at the median and 10.5 at most, and 21 verdicts. All builds were right. |
 | A debugged Ninja build of 65,000 commands, with a limit of 51 s | 17,000 commands in 160 s, on other machines | Right after 72 s, including 26 complete stops |
+
+A later commit lets [late delivery rounds](bugs/late-round-waits-for-nothing.md) wait for their messages, which can lengthen the stops of pipelines. That was not measured on these machines.
 
 ## At e8326789
 

@@ -63,6 +63,11 @@ Lagging nodes therefore now keep their shards and backups while a build recovers
 
 One live node was called isolated, and lost shards, because its three probe targets were all in the zone, and the partition reached it seconds before it reached the controllers. That is open.
 
+## With the leader, on slower machines
+
+One run of 62b20c7a on [a third set of machines](stops-at-full-size.md) cut off the zone with two controllers and the leader, 19 s into the builds. The next complete stop came after 9.3 s at the median, and 10.5 at most. All 32 builds were right, and no session had an error.
+21 verdicts of `lag` followed within 20 s, 19 of them between 3 and 8 s. So a recovery still gets its nodes blamed, although nothing moves off them until it has ended. I did not divide this run into phases.
+
 ## Not built
 
 | Design | Why not |
