@@ -59,6 +59,8 @@ func (v *variableScope) FindMember(class condition.Type, name string) (_ conditi
 		return !other.isSameEntity(member.declaration) || isDataMember(other.declaration) && other.offset != member.offset
 	}):
 		return condition.Variable{}, true, fmt.Errorf("several base classes have a member %s", name)
+	case member.hidingClass.exists():
+		return condition.Variable{}, true, member.checkHidingClass()
 	case !isDataMember(member.declaration):
 		variable, err := v.newVariable(name, resolvedName{declaration: member.declaration})
 		return variable, true, err
