@@ -16,7 +16,7 @@ import (
 // recoverState seals the log of the shard's previous owner, which fences that node, and restores the state.
 func (h *shardHost) recoverState(source *pb.LogConfiguration) {
 	s := h.set
-	image, entries, err := s.logs.RecoverLog(h.ctx, h.getLogID(source), source.Backups)
+	image, entries, err := s.logs.RecoverLog(h.ctx, h.getLogID(source), source.Backups, source.IsCopy)
 	var restored *shard.Shard
 	if err == nil {
 		restored, err = shard.RestoreShard(h.id, h.appendRecord, image, entries)
@@ -64,7 +64,7 @@ func (h *shardHost) openLog(configuration *pb.LogConfiguration, image []byte) {
 		})
 	}
 	log.writer = h.set.logs.OpenWriter(eventlog.WriterConfig{
-		ID: h.getLogID(configuration), Backups: configuration.Backups, Image: image,
+		ID: h.getLogID(configuration), Backups: configuration.Backups, IsCopy: configuration.IsCopy, Image: image,
 		OnReady:  func() { runIfCurrent(func() { h.isReady = true; h.reportLogState() }) },
 		OnCommit: func(count uint64) { h.runLocked(func() { h.handleLogCommit(log, count) }) },
 		// The coordinator may be unable to tell this node that the shard has moved.

@@ -1044,7 +1044,8 @@ type LogConfiguration struct {
 	FollowsCrash bool `protobuf:"varint,4,opt,name=follows_crash,json=followsCrash" json:"follows_crash,omitempty"`
 	// Set if this generation begins with the state in which the previous owner has frozen the shard.
 	FollowsHandover bool `protobuf:"varint,5,opt,name=follows_handover,json=followsHandover" json:"follows_handover,omitempty"`
-	// Set if the owner only copies the log to new backups. The generation becomes active without it.
+	// Set if the owner only copies the log to new backups. The generation becomes active without it, once all backups have it,
+	// and any one of them can then restore it.
 	IsCopy        bool `protobuf:"varint,6,opt,name=is_copy,json=isCopy" json:"is_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
