@@ -137,7 +137,7 @@ func newBuild(n *node, id ids.Build) *build {
 	b.shards = newShardSet(shardServices{
 		ctx: b.ctx, build: id, self: n.record.Peer, lock: &b.buildLock, link: b.link, mesh: n.mesh, logs: n.logs, segments: b.segments,
 		clock: b.clock, isStopOrdered: b.participant.IsStopOrdered, startThread: b.startThread, notifyCommit: b.gate.AdvanceStop, memory: n.memory,
-		peers: n.shared.Peers, followHandover: b.followHandover, inheritStop: b.inheritStop, withdrawHits: b.withdrawHits,
+		peers: n.shared.Peers, followHandover: b.followHandover, inheritStop: b.inheritStop, withdrawHits: b.withdrawHits, recoveries: &n.recoveries,
 	})
 	b.schedulePositions = b.newDelayedCall(positionDelay, b.recordPositions)
 	b.balancer = newBalancer(b.link, b.commands, n.countFreeSlots, &b.buildLock)

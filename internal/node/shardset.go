@@ -11,6 +11,7 @@ import (
 	"allstop/internal/net/mesh"
 	"allstop/internal/net/transport"
 	"allstop/internal/node/buildclock"
+	"allstop/internal/node/health"
 	"allstop/internal/store/eventlog"
 	"allstop/internal/threads/shard"
 	"allstop/internal/threads/tieredlog"
@@ -30,6 +31,8 @@ type shardServices struct {
 	segments tieredlog.Store
 	clock    *buildclock.Clock
 	memory   *sharedMemory
+	// recoveries is told of the work for each generation that does not start empty.
+	recoveries *health.RecoveryTracker
 	// startThread runs the thread for an image of host. isRecovered is set if the image comes from an event log.
 	startThread func(host *shardHost, image *pb.ThreadImage, isRecovered bool)
 	// followHandover applies the record of the handover of host, which is nil if it has none.
@@ -208,6 +211,7 @@ func (s *shardSet) openShard(id ids.Shard, record *pb.Shard) *shardHost {
 		}
 	}
 	slog.Info("recovering a shard", "build", s.build, "shard", id, "from", record.Active.Owner.Name)
+	host.setRecovering(true)
 	go host.recoverState(record.Active)
 	return host
 }
