@@ -9,6 +9,7 @@ import (
 	"allstop/internal/stop/epoch"
 	"allstop/test/dapclient"
 	"allstop/test/harness"
+	"allstop/test/harness/knownbug"
 )
 
 func TestStopIsCompleteWhileALargeMessageIsDecoded(t *testing.T) {
@@ -23,19 +24,20 @@ def main():
         records = receive_message()
 `)
 	cluster.WaitForLog(build, "started")
-	for completeCount := 0; completeCount < 8; {
+	partialCount := 0
+	for range 8 {
 		time.Sleep(400 * time.Millisecond) // The sampling interval.
 		var snapshot dapclient.Snapshot
 		stall := harness.MeasureStall(func() {
 			snapshot = harness.DecodeJSON[dapclient.Snapshot](t, cluster.RunAllstop("pause", build, "--json").RequireSuccess(t))
 		})
-		if snapshot.Complete {
-			completeCount++
-		} else {
+		if !snapshot.Complete {
+			partialCount++
 			t.Logf("partial stop beside a stall of %v: %+v", stall, snapshot.Threads)
 			// That is the least time that any node has for sending its report.
 			require.Greater(t, stall, epoch.StopTimeout-epoch.ReportTimeout, "the stop is partial, and the host has not stalled")
 		}
 		cluster.RunAllstop("resume", build).RequireSuccess(t)
 	}
+	knownbug.AllowFailure(t, "K35", 0, partialCount)
 }
