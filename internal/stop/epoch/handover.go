@@ -103,16 +103,19 @@ func (c *Coordinator) hasHandedOverAll(nodeIndex uint32) (hasShard bool) {
 }
 
 // IsHandingOver reports whether the published revision shows threads on a node that has handed them over, and cannot answer for them.
-func (c *Coordinator) IsHandingOver() bool {
+func (c *Coordinator) IsHandingOver() bool { return len(c.ListPreviousOwners()) > 0 }
+
+// ListPreviousOwners returns the node of each shard for which IsHandingOver is true.
+func (c *Coordinator) ListPreviousOwners() (names []ids.Node) {
 	if c.phase != PhaseStopped {
-		return false
+		return nil
 	}
 	for id, ownership := range c.stop.revision.ownerships {
 		if ownership != c.shards[id].shardOwnership && c.awaitsSuccessor(ids.Shard(id)) {
-			return true
+			names = append(names, ownership.owner.name)
 		}
 	}
-	return false
+	return names
 }
 
 func (r *revision) findNode(node nodeIncarnation) int {
