@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"allstop/internal/base/pb"
@@ -46,6 +47,7 @@ func (t *threadRun) beginReplay() {
 		t.replay.reader = tieredlog.NewReader(t.image.History, threadStore{t.thread})
 	}
 	t.interpreter.ReplayTo(t.image.Position, t.handleReplayEnd)
+	t.interpreter.RestorePasses(slices.Clone(t.image.Passes))
 	t.build.replays.addInterpreter(t.thread)
 }
 

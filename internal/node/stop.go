@@ -27,8 +27,10 @@ func (b *build) applyDirective(term ids.Term, directive *pb.Directive, receiveTi
 // AcceptDirective installs the directive's breakpoints, and clears the hits whose epoch has ended and an abandoned step.
 func (b *build) AcceptDirective(directive *pb.Directive, consumed []*pb.Hit) {
 	if directive.Breakpoints != nil {
+		previous := b.breakpoints
 		b.breakpoints = directive.Breakpoints
 		b.configureProgram()
+		b.recordBreakpointChange(previous)
 		b.setNativeBreakpoints()
 	}
 	if directive.Mode == pb.Mode_MODE_STOP {

@@ -78,6 +78,7 @@ func (t *thread) wakeIfRunnable() {
 
 // enterSafePoint marks the thread as no longer active, and tells the gate, whose report may be waiting for that.
 func (t *thread) enterSafePoint(next scheduler.Status) {
+	t.recordDuePosition(t.activity)
 	t.waker, t.turn.hasYielded = waker{}, false
 	t.build.gate.CountWork(gate.CallStepCount)
 	t.releasePermit()

@@ -184,7 +184,9 @@ func estimateResponseMemory(response *pb.NodeResponse) int {
 // Its timeout counts from the last progress of a replay, which takes as long as the thread has computed.
 func (s *Server) waitForAnswer(ctx context.Context, inspection *nodeRequest) (response *pb.NodeResponse, err error) {
 	reason := "node " + string(inspection.node) + ", which is overloaded or cannot replicate its event log"
-	isOver := func() bool { return inspection.isAnswered() || inspection.isVoid || inspection.shown != s.requests.shown }
+	isOver := func() bool {
+		return inspection.isAnswered() || inspection.isVoid || inspection.shown != s.requests.shown
+	}
 	for seenCount, isDone := 0, false; !isDone && err == nil; {
 		err = s.runWhen(ctx, reason, func() bool { return isOver() || inspection.progressCount > seenCount }, func() error {
 			if seenCount, isDone = inspection.progressCount, isOver(); !isDone {

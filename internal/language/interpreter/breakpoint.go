@@ -19,6 +19,7 @@ type breakpoint struct {
 	condition, message *siteExpression
 	// targetRanges is as in pb.Breakpoint.
 	targetRanges []uint32
+	earlierForms []*pb.EarlierBreakpointForm
 }
 
 // ResolveBreakpoint returns the line of the statement at which a breakpoint stops, or the reason
@@ -58,6 +59,7 @@ func (p *Program) SetBreakpoints(set *pb.BreakpointSet) {
 				condition:       newSiteExpression(formatCondition(p.targets, definition)),
 				message:         newSiteExpression(resolved.Message),
 				targetRanges:    definition.GetTargetRanges(),
+				earlierForms:    definition.GetEarlierForms(),
 			})
 		}
 	}
@@ -88,8 +90,9 @@ func (t *Thread) trapAtSite(site int, breakpoints *[]*breakpoint) error {
 	t.point.precedesBreakpoints = true
 	trap := Trap{Reason: pb.HitReason_HIT_REASON_STEP}
 	if breakpoints != nil {
+		applyBreakpoint := t.beginPass(*breakpoints)
 		for _, b := range *breakpoints {
-			isHit, err := t.applyBreakpoint(b)
+			isHit, err := applyBreakpoint(t, b)
 			if err != nil {
 				trap.Text = "error in the condition of the breakpoint: " + formatEvaluationError(err)
 			}
@@ -120,11 +123,15 @@ func (t *Thread) applyBreakpoint(b *breakpoint) (isHit bool, err error) {
 	if b.hasHitCondition && !t.host.CountHit(b.id) {
 		return false, nil
 	}
-	if b.message == nil {
-		return true, nil
+	return t.completePass(b), nil
+}
+
+// completePass follows a pass that meets the conditions of b. It reports whether b stops the thread.
+func (t *Thread) completePass(b *breakpoint) (isHit bool) {
+	if b.message != nil {
+		t.host.WriteLogpoint(b.id, t.formatLogMessage(b.message))
 	}
-	t.host.WriteLogpoint(b.id, t.formatLogMessage(b.message))
-	return false, nil
+	return b.message == nil
 }
 
 // callBreakpoint implements breakpoint().

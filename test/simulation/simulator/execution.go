@@ -33,16 +33,20 @@ func (b *build) repeatRequest(name string, send func(context.Context) error) {
 func (b *build) startBuild() {
 	b.isStarted = true
 	if rand.N(3) == 0 {
-		for _, breakpoint := range passBreakpoints {
-			b.hits.permanentBreakpoints = append(b.hits.permanentBreakpoints, requireValue(b.session.ResolveBreakpoint(breakpoint)))
-		}
-		b.setBreakpoints(debugger.Breakpoints{})
+		b.setPassBreakpoints()
 	}
 	if rand.N(2) == 0 {
 		go b.repeatRequest("start", b.session.StartBuild)
 	} else {
 		b.repeatRequest("start", b.session.StartBuild)
 	}
+}
+
+func (b *build) setPassBreakpoints() {
+	for _, breakpoint := range passBreakpoints {
+		b.hits.permanentBreakpoints = append(b.hits.permanentBreakpoints, requireValue(b.session.ResolveBreakpoint(breakpoint)))
+	}
+	b.setBreakpoints(debugger.Breakpoints{})
 }
 
 func (b *build) setBreakpoints(breakpoints debugger.Breakpoints) {
@@ -144,7 +148,7 @@ func (b *build) stepThread() {
 func (b *build) refreshStop(ctx context.Context) error {
 	stop, err := debugger.RefreshStop(ctx, b.pool.client, b.id)
 	if err == nil {
-		b.recordHits(stop, false)
+		b.recordHits(stop)
 	}
 	return err
 }
