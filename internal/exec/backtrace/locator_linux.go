@@ -15,7 +15,6 @@ import (
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sys/unix"
 
 	"allstop/internal/exec/condition"
 )
@@ -23,29 +22,33 @@ import (
 // fragmentPattern matches the symbols of code that GCC has split off a function, and that only the function itself enters.
 var fragmentPattern = regexp.MustCompile(`\.(part|cold)\b`)
 
-// Locator finds the sites of breakpoints, once for each query and each content of a module. It keeps only the
-// results. Like an Unwinder, it belongs in a process without privileges, and is not safe for concurrent use.
+// Locator finds the sites of breakpoints, once for each query and each content of a module. It keeps the results, and briefly the modules
+// for which it has had new queries twice. Like an Unwinder, it belongs in a process without privileges.
 type Locator struct {
 	openMissingFile func(path string) *os.File
-	results         map[[2]string]SiteList
+	// results is indexed by content, and then by the formatted query.
+	results   map[string]map[string]SiteList
+	retention moduleRetention
 }
 
 // NewLocator takes the argument of NewUnwinder.
 func NewLocator(openMissingFile func(path string) *os.File) *Locator {
-	return &Locator{openMissingFile: openMissingFile, results: map[[2]string]SiteList{}}
+	return &Locator{openMissingFile: openMissingFile, results: map[string]map[string]SiteList{}, retention: moduleRetention{modules: map[string]*retainedModule{}}}
 }
 
 // LocateSites returns one list for each of queries. A process with the root directory root has file at filePath. root may be nil.
 func (l *Locator) LocateSites(file *os.File, filePath string, root *os.File, queries []SiteQuery) []SiteList {
+	l.retention.mutex.Lock()
+	defer l.retention.mutex.Unlock()
 	lists := make([]SiteList, len(queries))
 	mapped, err := mapFile(file)
 	if err != nil {
 		return lists
 	}
-	files := &debugFiles{root: root, openMissingFile: l.openMissingFile, mappedFiles: []*mappedFile{mapped}}
+	files, isRetained := &debugFiles{root: root, openMissingFile: l.openMissingFile, mappedFiles: []*mappedFile{mapped}}, false
 	defer func() {
-		for _, file := range files.mappedFiles {
-			_ = unix.Munmap(file.content) // It is a whole mapping.
+		if !isRetained {
+			files.unmapFiles()
 		}
 	}()
 	if mapped.Machine != host.machine || mapped.Class != elf.ELFCLASS64 {
@@ -55,36 +58,92 @@ func (l *Locator) LocateSites(file *os.File, filePath string, root *os.File, que
 	if contentID == nil {
 		contentID = byteOrder.AppendUint64(nil, xxhash.Sum64(mapped.content))
 	}
-	loadModule := sync.OnceValue(func() *module { return newModule(mapped, files.findDebugFile(mapped, filePath), files) })
-	matchedUnits := map[*dwarf.Entry]*unitIndex{}
-	for index, query := range queries {
-		key := [2]string{fmt.Sprintf("%d %x", len(mapped.content), contentID), fmt.Sprintf("%#v", query)}
-		if _, isKnown := l.results[key]; !isKnown {
-			l.results[key] = (&siteSearch{module: loadModule(), query: query, moduleName: path.Base(filePath), matchedUnits: matchedUnits}).findSites()
+	contentKey := fmt.Sprintf("%d %x", len(mapped.content), contentID)
+	results, hasEarlierQueries := l.results[contentKey]
+	if !hasEarlierQueries {
+		results = map[string]SiteList{}
+		l.results[contentKey] = results
+	}
+	loadModule := sync.OnceValue(func() *loadedModule {
+		if loaded := l.retention.findModule(contentKey); loaded != nil {
+			loaded.files.root = root
+			return loaded
 		}
-		lists[index] = l.results[key]
+		loaded := &loadedModule{newModule(mapped, files.findDebugFile(mapped, filePath), files), files, map[*dwarf.Entry]*unitIndex{}, map[string]*siteSearch{}}
+		isRetained = hasEarlierQueries && l.retention.addModule(contentKey, loaded, file)
+		return loaded
+	})
+	for index, query := range queries {
+		// A location without sites has none for any condition or message.
+		key, locationKey := fmt.Sprintf("%#v", query), fmt.Sprintf("%#v", query.removeExpressions())
+		if _, isKnown := results[locationKey]; isKnown && len(results[locationKey].Sites) == 0 {
+			key = locationKey
+		} else if _, isKnown := results[key]; !isKnown {
+			list, isValid := loadModule().findSites(query, locationKey, path.Base(filePath))
+			if len(list.Sites) == 0 && isValid {
+				key = locationKey
+			}
+			results[key] = list
+		}
+		lists[index] = results[key]
 	}
 	return lists
 }
 
-// siteSearch answers one query for one module.
+// siteSearch finds the sites of one location in one module.
 type siteSearch struct {
 	SiteList
 	module     *module
 	moduleName string
 	query      SiteQuery
-	// matchedUnits has the units with code from the file of any query so far. The queries of a module share their tables.
+	// matchedUnits is that of the loadedModule.
 	matchedUnits map[*dwarf.Entry]*unitIndex
+	// scopes has the variables of each of Sites, by its address. An element is nil for code without debug information.
+	scopes map[uint64]*variableScope
 }
 
-func (s *siteSearch) findSites() (list SiteList) {
+// findSites searches only once for each locationKey. isValid is false if the module is damaged.
+func (m *loadedModule) findSites(query SiteQuery, locationKey, moduleName string) (list SiteList, isValid bool) {
 	// The parsers panic on some malformed files, and a command can truncate a file that is mapped.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
-			list = SiteList{Problem: fmt.Sprintf("%s has invalid debug information: %v", s.moduleName, cause)}
+			list = SiteList{Problem: fmt.Sprintf("%s has invalid debug information: %v", moduleName, cause)}
 		}
 	}()
+	if m.searches[locationKey] == nil {
+		search := &siteSearch{module: m.module, query: query, moduleName: moduleName, matchedUnits: m.matchedUnits, scopes: map[uint64]*variableScope{}}
+		search.addSites()
+		m.searches[locationKey] = search
+	}
+	search := m.searches[locationKey]
+	list = search.SiteList
+	list.Sites = slices.Clone(list.Sites)
+	for index := range list.Sites {
+		list.Sites[index].compileExpressions(query, search.scopes[list.Sites[index].Address], moduleName)
+	}
+	return list, true
+}
+
+// compileExpressions takes a nil scope for code without debug information.
+func (site *Site) compileExpressions(query SiteQuery, scope *variableScope, moduleName string) {
+	if query.Condition != "" {
+		err := fmt.Errorf("%s has no debug information for the variables here", moduleName)
+		if scope != nil {
+			site.Condition, err = condition.CompileText(query.Condition, scope)
+		}
+		if err != nil {
+			site.Condition, site.ConditionError = nil, cleanText(err.Error())
+		}
+	}
+	if query.LogMessage != "" && scope != nil {
+		site.Message = condition.CompileMessage(query.LogMessage, scope)
+	} else if query.LogMessage != "" {
+		site.Message = condition.CompileMessage(query.LogMessage, nil)
+	}
+}
+
+func (s *siteSearch) addSites() {
 	switch {
 	case len(s.query.SystemCalls) > 0:
 		s.addSystemCalls()
@@ -95,7 +154,6 @@ func (s *siteSearch) findSites() (list SiteList) {
 	default:
 		s.addLines()
 	}
-	return s.SiteList
 }
 
 // addSite ignores a second site at address. unit and scope are nil for code without debug information.
@@ -111,19 +169,8 @@ func (s *siteSearch) addSite(address uint64, unit *unitIndex, scope *scope, row 
 	if scope != nil && row.Line > 0 {
 		site.Frames = unit.listFrames(scope, row)
 	}
-	if s.query.Condition != "" {
-		err := fmt.Errorf("%s has no debug information for the variables here", s.moduleName)
-		if scope != nil {
-			site.Condition, err = condition.CompileText(s.query.Condition, &variableScope{s.module, unit, scope, address, row})
-		}
-		if err != nil {
-			site.Condition, site.ConditionError = nil, cleanText(err.Error())
-		}
-	}
-	if s.query.LogMessage != "" && scope != nil {
-		site.Message = condition.CompileMessage(s.query.LogMessage, &variableScope{s.module, unit, scope, address, row})
-	} else if s.query.LogMessage != "" {
-		site.Message = condition.CompileMessage(s.query.LogMessage, nil)
+	if s.scopes[address] = nil; scope != nil {
+		s.scopes[address] = &variableScope{s.module, unit, scope, address, row}
 	}
 	s.Sites = append(s.Sites, site)
 }
