@@ -90,7 +90,7 @@ func TestUsingDeclarationInATemplateHidesALocalVariable(t *testing.T) {
 
 func TestNamesInRustStayWithinTheirModule(t *testing.T) {
 	t.Parallel()
-	program := compileProgram(t, "rustc -g names.rs")
+	program := compileProgram(t, "rustc -g -C codegen-units=1 names.rs")
 	assert.Regexp(t, `^80 200 <error: no variable LIMIT is visible here.*> <error: no variable SIZE is visible here; the program has ::names::disk::SIZE>$`,
 		listLoggedMessages(t, program, "names.rs", "module", "{PORT} {disk::LIMIT} {LIMIT} {SIZE}")[0])
 	assert.Regexp(t, `^70 (9|<error: level may mean .*)$`, listLoggedMessages(t, program, "names.rs", "guard", "{DEPTH} {level}")[0])
