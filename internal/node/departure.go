@@ -109,12 +109,17 @@ func (d *departure) isDrained() bool {
 	return d.artifacts.IsDrained()
 }
 
-// sendLastCopies makes at least one attempt, and no further one after retryContext has ended.
+// sendLastCopies makes attempts until retryContext ends, and at least one. It goes on after a success, because the nodes that have confirmed can fail.
 func sendLastCopies(ctx, retryContext context.Context, copies *artifact.Departure) error {
 	for {
-		if err := copies.SendCopies(ctx); err == nil || !wakeup.SleepFor(retryContext, leavePollInterval) {
+		err := copies.SendCopies(ctx)
+		if wakeup.SleepFor(retryContext, leavePollInterval) {
+			continue
+		}
+		if err != nil {
 			return err
 		}
+		return copies.SendCopies(ctx)
 	}
 }
 

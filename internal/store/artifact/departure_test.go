@@ -1,6 +1,7 @@
 package artifact
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -123,6 +124,25 @@ func TestDepartureReadsNoCopyThatTwoStayingNodesHave(t *testing.T) {
 	c.nodes[2].corruptSector(ref)
 	require.NoError(t, c.nodes[0].BeginDeparture().SendCopies(c.ctx))
 	require.Equal(t, c.nodes[:1], c.listNodesWithFile(ref))
+}
+
+func TestDepartureSendsACopyAgainIfItsHolderFails(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	leaving := c.nodes[0]
+	ref := leaving.persistLocally([]byte("content"))
+	departure := leaving.BeginDeparture()
+	require.NoError(t, departure.SendCopies(c.ctx))
+	holders := c.listNodesWithFile(ref)
+	require.Len(t, holders, 2)
+	holders[1].crashNode()
+
+	endedContext, cancel := context.WithCancel(c.ctx)
+	cancel()
+	require.ErrorContains(t, departure.SendCopies(endedContext), "last copies of 1 synced")
+	require.NoError(t, departure.SendCopies(c.ctx))
+	require.Len(t, c.listNodesWithFile(ref), 2)
+	require.NoError(t, departure.SendCopies(endedContext))
 }
 
 // corruptSector is corruptFile without a change of the file's metadata.
