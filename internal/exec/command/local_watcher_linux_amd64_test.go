@@ -60,6 +60,28 @@ func TestInPlaceCommandDoesNotNoticeItsTracer(t *testing.T) {
 	}
 }
 
+// The budget of a timeout of 1 s is 1,000 stops.
+func TestTracerReleasesAProcessBeforeItsStopsUseUpTheTimeout(t *testing.T) {
+	t.Parallel()
+	// A program that mentions the name of the field is released from the tracer.
+	const printTracer = `while read name value; do case $name in Tra*:) test $value = 0 && echo released || echo traced; esac; done </proc/$$/status; echo $count`
+	for name, test := range map[string]struct {
+		timeout        time.Duration
+		body, expected string
+	}{
+		"signals":      {time.Second, "kill -USR1 $$", "released\n2000\n"},
+		"children":     {time.Second, "(:); count=$((count+1))", "released\n2000\n"},
+		"long timeout": {time.Minute, "kill -USR1 $$", "traced\n2000\n"},
+		"no timeout":   {0, "kill -USR1 $$", "traced\n2000\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			script := "count=0; trap 'count=$((count+1))' USR1; for index in $(seq 2000); do " + test.body + "; done; " + printTracer
+			output, _ := runInPlaceUntilEnd(t, newInPlaceGroup(t, FreezerAuto), Process{WorkPath: t.TempDir(), RecordsCrashes: true, Timeout: test.timeout}, script)
+			require.Equal(t, test.expected, output)
+		})
+	}
+}
+
 func TestInPlaceLeakChecksPassDuringFreezes(t *testing.T) {
 	harness.SkipWithoutPrograms(t, "cc")
 	runInPlaceForFreezers(t, func(t *testing.T, group *Group) {

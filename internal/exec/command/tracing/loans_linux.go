@@ -10,7 +10,7 @@ import (
 // which is about to trace it. It takes the thread back when the borrower exits, as that of LeakSanitizer does before the report.
 
 // LendThread detaches tid at its next stop, and keeps borrowerTID in its present stop until then. If both are the same
-// thread, the loan is permanent. It may be called only from Watch.HandleEvent.
+// thread, the loan is permanent. It may be called only from Watch.HandleEvent and Watch.HandleStop.
 func (t *Tracer) LendThread(tid, borrowerTID int) {
 	if t.InterruptTracedThread(tid) {
 		t.detachingTIDs[tid], t.borrowers[tid] = true, borrowerTID
