@@ -140,7 +140,7 @@ func newBuild(n *node, id ids.Build) *build {
 		peers: n.shared.Peers, followHandover: b.followHandover, inheritStop: b.inheritStop, withdrawHits: b.withdrawHits, recoveries: &n.recoveries,
 	})
 	b.schedulePositions = b.newDelayedCall(positionDelay, b.recordPositions)
-	b.balancer = newBalancer(b.link, b.commands, n.countFreeSlots, &b.buildLock)
+	b.balancer = newBalancer(b.link, b.commands, n, func() bool { return b.gate.GetPhase() == gate.Open }, &b.buildLock)
 	return b
 }
 
@@ -190,7 +190,7 @@ func (b *build) handleFrame(session *membership.Session, frame *pb.ControllerFra
 	case *pb.ControllerFrame_ClientAnswer:
 		b.link.dispatchResponse(kind.ClientAnswer.Id, frame)
 	case *pb.ControllerFrame_Move:
-		b.balancer.applyMove(kind.Move)
+		b.balancer.applyOrder(kind.Move)
 	case *pb.ControllerFrame_Request:
 		b.answerRequest(kind.Request)
 	case *pb.ControllerFrame_LogAcknowledgement:
