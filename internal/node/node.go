@@ -208,6 +208,8 @@ func RunDaemon(ctx context.Context, config Config) error {
 	n.shared.Health = n.health
 	n.artifacts.SetDiskCheck(n.health.MeasureShortage)
 	n.artifacts.SetSpaceCheck(n.health.HasSpace)
+	buildLimit := health.ComputeBuildLimit(config.DataDirectory)
+	n.artifacts.SetBuildLimit(buildLimit.Size, buildLimit.FileCount, func() bool { return n.runner.IsDiskLimitExceeded(buildLimit) })
 	n.shared.Debugger = commanddebug.NewService(commanddebug.Config{
 		NodeName: peer.Name, TemporaryDirectory: filepath.Join(config.DataDirectory, "commands"), IsDiskFull: n.health.CheckDisk,
 	})

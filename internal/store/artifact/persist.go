@@ -57,6 +57,9 @@ func (s *Service) persistReplicas(ctx context.Context, request *pb.PersistReques
 		if results[index] != nil {
 			continue
 		}
+		if results[index] = s.checkReplicaLimit(ctx, request, replica, pins[index]); results[index] != nil {
+			continue
+		}
 		if replica.GetIsHandover() && !replica.GetIsBackup() {
 			group.Go(func() error {
 				results[index] = s.acceptHandover(ctx, pins[index], replica, request.GetPurpose())
