@@ -583,6 +583,9 @@ type FileHints struct {
 	HasClientSlot        bool `protobuf:"varint,22,opt,name=has_client_slot,json=hasClientSlot" json:"has_client_slot,omitempty"`
 	IsAction             bool `protobuf:"varint,50,opt,name=is_action,json=isAction" json:"is_action,omitempty"`
 	HasClientDescriptors bool `protobuf:"varint,53,opt,name=has_client_descriptors,json=hasClientDescriptors" json:"has_client_descriptors,omitempty"`
+	// The effective ids of the client. A command has them unless it is relocatable. A test has those of test_options.
+	UserId  uint32 `protobuf:"varint,62,opt,name=user_id,json=userId" json:"user_id,omitempty"`
+	GroupId uint32 `protobuf:"varint,63,opt,name=group_id,json=groupId" json:"group_id,omitempty"`
 	// Set with is_test.
 	TestOptions *TestOptions `protobuf:"bytes,30,opt,name=test_options,json=testOptions" json:"test_options,omitempty"`
 	// Set for an action of the Remote Execution API.
@@ -739,6 +742,20 @@ func (x *FileHints) GetHasClientDescriptors() bool {
 	return false
 }
 
+func (x *FileHints) GetUserId() uint32 {
+	if x != nil {
+		return x.UserId
+	}
+	return 0
+}
+
+func (x *FileHints) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
 func (x *FileHints) GetTestOptions() *TestOptions {
 	if x != nil {
 		return x.TestOptions
@@ -782,8 +799,6 @@ type ActionOptions struct {
 	// The absolute paths of the declared outputs.
 	Outputs []string `protobuf:"bytes,2,rep,name=outputs" json:"outputs,omitempty"`
 	// As in TestOptions.
-	UserId        uint32 `protobuf:"varint,3,opt,name=user_id,json=userId" json:"user_id,omitempty"`
-	GroupId       uint32 `protobuf:"varint,4,opt,name=group_id,json=groupId" json:"group_id,omitempty"`
 	HostName      []byte `protobuf:"bytes,5,opt,name=host_name,json=hostName" json:"host_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -831,20 +846,6 @@ func (x *ActionOptions) GetOutputs() []string {
 		return x.Outputs
 	}
 	return nil
-}
-
-func (x *ActionOptions) GetUserId() uint32 {
-	if x != nil {
-		return x.UserId
-	}
-	return 0
-}
-
-func (x *ActionOptions) GetGroupId() uint32 {
-	if x != nil {
-		return x.GroupId
-	}
-	return 0
 }
 
 func (x *ActionOptions) GetHostName() []byte {
@@ -2014,7 +2015,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x06hashes\x18\x02 \x03(\aR\x06hashes\"H\n" +
 	"\rInvalidations\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12!\n" +
-	"\frecent_paths\x18\x02 \x03(\tR\vrecentPaths\"\xe2\x06\n" +
+	"\frecent_paths\x18\x02 \x03(\tR\vrecentPaths\"\x96\a\n" +
 	"\tFileHints\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05umask\x18\x02 \x01(\rR\x05umask\x12*\n" +
@@ -2033,17 +2034,17 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x0eis_lookup_only\x18\x15 \x01(\bR\fisLookupOnly\x12&\n" +
 	"\x0fhas_client_slot\x18\x16 \x01(\bR\rhasClientSlot\x12\x1b\n" +
 	"\tis_action\x182 \x01(\bR\bisAction\x124\n" +
-	"\x16has_client_descriptors\x185 \x01(\bR\x14hasClientDescriptors\x12:\n" +
+	"\x16has_client_descriptors\x185 \x01(\bR\x14hasClientDescriptors\x12\x17\n" +
+	"\auser_id\x18> \x01(\rR\x06userId\x12\x19\n" +
+	"\bgroup_id\x18? \x01(\rR\agroupId\x12:\n" +
 	"\ftest_options\x18\x1e \x01(\v2\x17.allstop.v1.TestOptionsR\vtestOptions\x12@\n" +
 	"\x0eaction_options\x18< \x01(\v2\x19.allstop.v1.ActionOptionsR\ractionOptions\x12)\n" +
 	"\x10replaced_outputs\x18= \x03(\tR\x0freplacedOutputs\x120\n" +
 	"\afilters\x18\v \x03(\v2\x16.allstop.v1.NameFilterR\afilters\x12-\n" +
-	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"\xa2\x01\n" +
+	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"n\n" +
 	"\rActionOptions\x12&\n" +
 	"\x0fhas_no_fallback\x18\x01 \x01(\bR\rhasNoFallback\x12\x18\n" +
-	"\aoutputs\x18\x02 \x03(\tR\aoutputs\x12\x17\n" +
-	"\auser_id\x18\x03 \x01(\rR\x06userId\x12\x19\n" +
-	"\bgroup_id\x18\x04 \x01(\rR\agroupId\x12\x1b\n" +
+	"\aoutputs\x18\x02 \x03(\tR\aoutputs\x12\x1b\n" +
 	"\thost_name\x18\x05 \x01(\fR\bhostName\"\xa5\x04\n" +
 	"\vTestOptions\x12.\n" +
 	"\x13has_private_network\x18\x01 \x01(\bR\x11hasPrivateNetwork\x12\x17\n" +

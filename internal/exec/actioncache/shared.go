@@ -66,7 +66,10 @@ func (a *SharedAction) computeKey(relocation fileview.Relocation) Key {
 	}
 	// The host name is left out, as in Bazel's own key. Machines could otherwise share no result.
 	if action := hints.ActionOptions; action != nil {
-		fmt.Fprint(hash, " api ", action.HasNoFallback, action.UserId, action.GroupId)
+		fmt.Fprint(hash, " api ", action.HasNoFallback)
+	}
+	if !hints.IsRelocatable {
+		fmt.Fprint(hash, " ids ", hints.UserId, hints.GroupId)
 	}
 	return Key(hash.Sum(nil))
 }

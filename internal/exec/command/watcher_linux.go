@@ -47,10 +47,10 @@ func (t *supervisedTree) startWatcher(reply supervisor.Reply, workPath string, o
 	config.Layers, _ = observer.(intercept.LayerInspector)
 	if w.answersCalls = t.test != nil || config.UnifiesDevices; t.test != nil {
 		config.Statuses, _ = observer.(intercept.StatusTranslator)
-		config.InterruptThread = w.interruptThread
 	}
+	config.InterruptThread = w.interruptThread
 	watch := &tracing.Watch{LauncherTID: w.launcherTID, KeepsStoppedProcesses: w.isObserved, Options: w.getOptions(), HandleEvent: w.handleEvent, HandleStop: w.handleStop}
-	watch.AnswersListings = config.Statuses != nil
+	watch.AnswersListings = config.Statuses != nil || config.UnifiesDevices
 	if w.shortages = t.shortages; w.shortages != nil {
 		w.shortages.extendWatch(watch, &config, w.hasListener)
 	}

@@ -160,8 +160,8 @@ func (u *UserFiles) StartSession(ctx context.Context, process *command.Process, 
 	if err := session.attachProcess(process, killProcesses); err != nil {
 		return session, err
 	}
-	// With a volume, the layers are on two file systems. Known compilers, linkers and archivers compare devices only to identify a file.
-	process.Overlay.UnifiesDevices = process.LayerDirectory != "" && !u.Hints.IsTest && !u.Hints.IsRelocatable
+	// Known compilers, linkers and archivers compare devices only to identify a file.
+	process.Overlay.UnifiesDevices = !u.Hints.IsTest && !u.Hints.IsRelocatable
 	return session, nil
 }
 

@@ -77,7 +77,7 @@ func (s *Server) handleCall(c call) (*reply, error) {
 	}
 	if s.answersStatusCall(&c) {
 		return s.answerStatusCall(&c, statusCalls[c.number])
-	} else if s.config.Statuses == nil {
+	} else if s.config.Statuses == nil && !s.config.UnifiesDevices {
 		return nil, nil
 	} else if c.number == unix.SYS_GETPPID {
 		return s.answerParentCall(&c)
@@ -85,6 +85,8 @@ func (s *Server) handleCall(c call) (*reply, error) {
 		return nil, nil
 	} else if answer := s.pendingReplies.takeReply(&c); answer != nil {
 		return answer, nil
+	} else if s.config.Statuses == nil && !s.canUnifyListing(&c) {
+		return nil, nil
 	}
 	return s.answerListingCall(&c)
 }

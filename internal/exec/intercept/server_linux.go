@@ -53,15 +53,15 @@ type Server struct {
 	firstProcess firstProcess
 	// ownPorts caches isOwnPort.
 	ownPorts map[uint16]bool
-	// inodes and lowerDirectories, which is keyed by path, are used only with Config.UnifiesDevices.
-	inodes           *inodeMap
-	lowerDirectories map[string]directoryStatus
+	// inodes and unchangedDirectories, which is keyed by path, are used only with Config.UnifiesDevices.
+	inodes               *inodeMap
+	unchangedDirectories map[string]directoryStatus
 }
 
 // NewServer returns a Server that holds no resource before it is used.
 func NewServer(config Config) *Server {
 	return &Server{
-		config: config, commonWorkingDirectory: config.WorkingDirectory, ownPorts: map[uint16]bool{}, inodes: newInodeMap(), lowerDirectories: map[string]directoryStatus{},
+		config: config, commonWorkingDirectory: config.WorkingDirectory, ownPorts: map[uint16]bool{}, inodes: newInodeMap(), unchangedDirectories: map[string]directoryStatus{},
 	}
 }
 
@@ -93,7 +93,7 @@ func (s *Server) reportCall(c call) error {
 	if c.number == multiplexedSocketCall {
 		c = s.memory.unpackSocketCall(c)
 	}
-	if check := testChecks[c.number]; check != nil && s.isTestCall(&c) {
+	if check := testChecks[c.number]; check != nil && (s.isTestCall(&c) || s.config.UnifiesDevices && isLockCall(c.number)) {
 		if err := check(s, &c); err != nil {
 			return err
 		}

@@ -128,7 +128,9 @@ func (r *userRun) startSession(ctx context.Context, process *command.Command, de
 	description.HostName = string(options.GetHostName())
 	if action := r.files.Hints.ActionOptions; action != nil {
 		description.Convention, description.HostName = command.ConventionBazel, string(action.HostName)
-		description.Identity = &intercept.Identity{UserID: action.UserId, GroupID: action.GroupId}
+	}
+	if hints := r.files.Hints; !hints.IsRelocatable && !hints.IsTest {
+		description.Identity = &intercept.Identity{UserID: hints.UserId, GroupID: hints.GroupId}
 	}
 	r.session, err = r.files.StartSession(ctx, description, process.KillProcesses)
 	return r.session, err
