@@ -81,6 +81,18 @@ func TestIgnoreFileMayBeUTF16(t *testing.T) {
 	require.Equal(t, []string{".allstopignore", "main.c"}, paths)
 }
 
+func TestIgnoreFileInAnotherEncodingIsRefused(t *testing.T) {
+	for _, content := range []string{"cl\xe9.h\n", "\ufeffcl\xe9.h\n", "a\nk\x00\r\x00\n\x00", "a\n\xff\xfek\x00\n\x00", "\xff\xfea\x00\n\x00key\n"} {
+		_, err := Exclusions{}.EnterDirectory(writeFiles(t, t.TempDir(), map[string]string{".allstopignore": content}))
+		require.ErrorContains(t, err, "save the file as UTF-8", "%q", content)
+	}
+}
+
+func TestIgnoreFileMayHaveAnAppendedBOMAndAnyComment(t *testing.T) {
+	_, paths := scanPaths(t, writeFiles(t, t.TempDir(), map[string]string{".allstopignore": "# cl\xe9\na\n\ufeffkey\n", "key": "", "main.c": ""}))
+	require.Equal(t, []string{".allstopignore", "main.c"}, paths)
+}
+
 func TestCredentialsAreLeftOut(t *testing.T) {
 	bundle := transporttest.NewPool(t).IssueBundle(identity.RoleUser, "alice")
 	configuration, err := json.Marshal(map[string]any{"version": 1, "credentials": string(bundle)})
