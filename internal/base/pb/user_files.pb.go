@@ -234,6 +234,8 @@ type FileFact struct {
 	IsWriteProtected bool `protobuf:"varint,16,opt,name=is_write_protected,json=isWriteProtected" json:"is_write_protected,omitempty"`
 	// It has extended attributes, which a node does not show.
 	HasAttributes bool `protobuf:"varint,17,opt,name=has_attributes,json=hasAttributes" json:"has_attributes,omitempty"`
+	// It is a regular file with the setuid, setgid or sticky bit, which a node shows only to a test.
+	HasSpecialMode bool `protobuf:"varint,20,opt,name=has_special_mode,json=hasSpecialMode" json:"has_special_mode,omitempty"`
 	// For a change of a test: the path of the client's file that it has changed or renamed, or else the inode number that it has seen.
 	OriginalPath  string `protobuf:"bytes,18,opt,name=original_path,json=originalPath" json:"original_path,omitempty"`
 	Inode         uint64 `protobuf:"varint,19,opt,name=inode" json:"inode,omitempty"`
@@ -379,6 +381,13 @@ func (x *FileFact) GetIsWriteProtected() bool {
 func (x *FileFact) GetHasAttributes() bool {
 	if x != nil {
 		return x.HasAttributes
+	}
+	return false
+}
+
+func (x *FileFact) GetHasSpecialMode() bool {
+	if x != nil {
+		return x.HasSpecialMode
 	}
 	return false
 }
@@ -1984,7 +1993,7 @@ var File_allstop_v1_user_files_proto protoreflect.FileDescriptor
 const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/user_files.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\xd8\x04\n" +
+	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\x82\x05\n" +
 	"\bFileFact\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12(\n" +
@@ -2003,7 +2012,8 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\tis_update\x18\x0e \x01(\bR\bisUpdate\x12\x1b\n" +
 	"\ttime_rank\x18\x0f \x01(\rR\btimeRank\x12,\n" +
 	"\x12is_write_protected\x18\x10 \x01(\bR\x10isWriteProtected\x12%\n" +
-	"\x0ehas_attributes\x18\x11 \x01(\bR\rhasAttributes\x12#\n" +
+	"\x0ehas_attributes\x18\x11 \x01(\bR\rhasAttributes\x12(\n" +
+	"\x10has_special_mode\x18\x14 \x01(\bR\x0ehasSpecialMode\x12#\n" +
 	"\roriginal_path\x18\x12 \x01(\tR\foriginalPath\x12\x14\n" +
 	"\x05inode\x18\x13 \x01(\x04R\x05inode\"N\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +

@@ -156,7 +156,7 @@ func (e *Executor) storeUserChanges(ctx context.Context, job *Job, process *comm
 		}
 		return nil
 	}
-	if err := cmp.Or(run.session.CheckTestOutputs(), run.session.CheckActionOutputs()); err != nil {
+	if err := cmp.Or(run.session.CheckOutputs(), run.session.CheckActionOutputs()); err != nil {
 		return err
 	}
 	if result.TimedOut {
