@@ -4,7 +4,7 @@ Ids: remote-edge-tar-directory. Tier 1. Status: fixed
 
 **Found by** a tester of e7aa48992. 48a97fea has it too.
 
-**Symptom** In a `--remote` program, `tar -cf - tree` exited with 1 and "file changed as we read it". A plain edge then ran again on the client, but a script that handled the status wrote a wrong output. A directory's link count grew too, from 2, which some programs take for a leaf.
+**Symptom** In a `--remote` program, `tar -cf - tree` exited with 1 and "file changed as we read it". A plain edge then ran again on the client, but a script that handled the status wrote a wrong output. A directory's link count grew too, from 2, which Perl's `File::Find` can take for a leaf: a tester of 6d2c6a85 got incomplete lists that way, also from Bazel's actions.
 
 **Cause** The node adds a directory's entries to the lower layer while `tar` reads them, which changes the directory's ctime, size and link count. The kernel also copies it to the upper layer for a write at any depth below it. The fix of [bazel-tar-input-directory](bazel-tar-input-directory.md) covers only tests and actions.
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"allstop/internal/base/pb"
 	"allstop/test/harness"
 )
 
@@ -137,5 +138,20 @@ func TestEdgeHasTheIDsOfItsClient(t *testing.T) {
 		if os.Geteuid() == 0 {
 			p.requireLocalResult("mkdir new; echo text >new/file; chmod 0 new; cat new/file; echo >new/other; chmod 700 new; rm -r new")
 		}
+	})
+}
+
+// An agent that is not root may not enter /proc/PID/fd of such a process, unless its namespace has the uid 0.
+func TestProcessThatIsNotDumpableSeesOneIdentityOfAFile(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "perl")
+	script := fmt.Sprintf(`syscall(%d, %d, 0) == 0 or die; open FILE, $ARGV[0] or die; print "@{[(stat FILE)[0, 1]]}" eq "@{[(stat $ARGV[0])[0, 1]]}"; print flock FILE, 1`,
+		unix.SYS_PRCTL, unix.PR_SET_DUMPABLE)
+	runForAccounts(t, func(t *testing.T, cluster *harness.Cluster) {
+		j := newProject(t, cluster, "alice", files{"src/input": "text", "src/script.pl": script}).beginJob("perl SRC/script.pl SRC/input")
+		j.editHints = func(hints *pb.FileHints) { hints.UserId, hints.GroupId = 1001, 1001 }
+		o := j.runOnce()
+		require.Empty(t, o.FallbackReason+o.ChangedPath)
+		require.Equal(t, "11", o.output)
 	})
 }

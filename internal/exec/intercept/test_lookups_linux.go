@@ -74,6 +74,9 @@ func (l *pathLookup) resolveName(directory int32, name string, followsLink bool)
 	if err == nil {
 		err = l.enterFile(l.getProcessPath(start), 0)
 	}
+	if errors.Is(err, unix.EACCES) && strings.HasPrefix(start, "/fd/") {
+		err = useDuplicateLink(l.tid, int(directory), func(link string) error { return l.enterFile(link, 0) })
+	}
 	for linkCount := 0; err == nil && name != ""; {
 		component, rest, hasSlash := strings.Cut(name, "/")
 		var target string
