@@ -66,7 +66,7 @@ func (s *Server) canUnifyListing(c *call) bool {
 	if s.config.Layers == nil || c.isCompat || c.number != unix.SYS_GETDENTS64 {
 		return false
 	}
-	_, err := os.Stat("/proc/self/task/" + strconv.FormatInt(int64(kernel.ParseField(kernel.ReadThreadStatus(c.tid), "TracerPid:")), 10))
+	_, err := os.Stat("/proc/self/task/" + strconv.FormatInt(kernel.ParseField(kernel.ReadThreadStatus(c.tid), "TracerPid:"), 10))
 	return err == nil
 }
 
