@@ -158,21 +158,32 @@ func (s *siteSearch) addSites() {
 
 // addSite ignores a second site at address. unit and scope are nil for code without debug information.
 func (s *siteSearch) addSite(address uint64, unit *unitIndex, scope *scope, row dwarf.LineEntry) {
-	index := slices.IndexFunc(s.module.Progs, func(program *elf.Prog) bool {
-		return program.Type == elf.PT_LOAD && program.Flags&elf.PF_X != 0 && address-program.Vaddr < program.Filesz
-	})
-	if index < 0 || slices.ContainsFunc(s.Sites, func(site Site) bool { return site.Address == address }) {
+	var variables *variableScope
+	if scope != nil {
+		variables = &variableScope{s.module, unit, scope, address, row}
+		address = variables.findOwnCode()
+		variables.address = address
+	}
+	offset, isLoaded := s.module.findCodeOffset(address)
+	if !isLoaded || slices.ContainsFunc(s.Sites, func(site Site) bool { return site.Address == address }) {
 		return
 	}
-	site := Site{Address: address, Offset: address - s.module.Progs[index].Vaddr + s.module.Progs[index].Off}
+	site := Site{Address: address, Offset: offset}
 	site.Code = bytes.Clone(s.module.content[site.Offset:min(site.Offset+MaxInstructionSize, uint64(len(s.module.content)))])
 	if scope != nil && row.Line > 0 {
 		site.Frames = unit.listFrames(scope, row)
 	}
-	if s.scopes[address] = nil; scope != nil {
-		s.scopes[address] = &variableScope{s.module, unit, scope, address, row}
+	s.Sites, s.scopes[address] = append(s.Sites, site), variables
+}
+
+// findCodeOffset returns the position in the file of the instruction at address.
+func (m *module) findCodeOffset(address uint64) (offset uint64, isLoaded bool) {
+	for _, program := range m.Progs {
+		if program.Type == elf.PT_LOAD && program.Flags&elf.PF_X != 0 && address-program.Vaddr < program.Filesz {
+			return address - program.Vaddr + program.Off, true
+		}
 	}
-	s.Sites = append(s.Sites, site)
+	return 0, false
 }
 
 // addSymbols adds the first instruction of each selected function that has no site yet.
