@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"debug/dwarf"
 	"slices"
-
-	"golang.org/x/arch/x86/x86asm"
 )
 
 // findOwnCode returns the address for a site at v. GCC can put the entry of an inlined call among the instructions of its caller, where
@@ -27,34 +25,8 @@ func (v *variableScope) findOwnCode() uint64 {
 	hasOtherLocation := slices.ContainsFunc(v.unit.newDeclaration(call.entry).listChildren(), func(child declaration) bool {
 		return isNamedValue(child) && !bytes.Equal(v.findProgram(child), moved.findProgram(child))
 	})
-	if hasOtherStatement || hasOtherLocation || !v.module.isOneBasicBlock(v.getOutermostFunction().ranges, v.address, moved.address) {
+	if hasOtherStatement || hasOtherLocation || !v.module.readControlFlow(v.getOutermostFunction().ranges).isOneBasicBlock(v.address, moved.address) {
 		return v.address
 	}
 	return moved.address
-}
-
-// isOneBasicBlock reports whether the function with ranges certainly executes the instruction at last once after each of the one at first, and never otherwise.
-func (m *module) isOneBasicBlock(ranges [][2]uint64, first, last uint64) (isReached bool) {
-	for _, bounds := range ranges {
-		offset, isLoaded := m.findCodeOffset(bounds[0])
-		if !isLoaded {
-			return false
-		}
-		for address := bounds[0]; address < bounds[1]; {
-			decoded, _, err := DecodeInstruction(m.content[offset+address-bounds[0]:])
-			if err != nil {
-				return false
-			}
-			end := address + uint64(decoded.Len)
-			distance, isDirect := decoded.Args[0].(x86asm.Rel)
-			leavesBlock := isDirect || slices.Contains([]x86asm.Op{x86asm.CALL, x86asm.RET, x86asm.SYSCALL, x86asm.UD2, x86asm.INT, x86asm.HLT}, decoded.Op)
-			// An indirect jump can have any target.
-			if target := end + uint64(distance); isDirect && first < target && target <= last || !isDirect && decoded.Op == x86asm.JMP ||
-				leavesBlock && first <= address && address < last {
-				return false
-			}
-			isReached, address = isReached || address == last && bounds[0] <= first, end
-		}
-	}
-	return isReached
 }

@@ -233,7 +233,7 @@ func (s *siteSearch) addFunctions() {
 	}
 }
 
-// addLines adds the first statement of the line in each scope that has one. A line without code stands for the next one in its function.
+// addLines adds the first statement of the line in each scope that has one, and its copies. A line without code stands for the next one in its function.
 func (s *siteSearch) addLines() {
 	info := cmp.Or(s.module.getDebugInfo(), &debugInfo{})
 	bestLine := math.MaxInt
@@ -253,17 +253,21 @@ func (s *siteSearch) addLines() {
 		}
 		rows = slices.DeleteFunc(rows, func(row dwarf.LineEntry) bool { return row.Line < s.query.Line || row.Line > bestLine })
 		slices.SortStableFunc(rows, func(a, b dwarf.LineEntry) int { return a.Line - b.Line })
-		hasSite := map[*scope]bool{}
+		if end := slices.IndexFunc(rows, func(row dwarf.LineEntry) bool { return row.Line != rows[0].Line }); end >= 0 {
+			rows = rows[:end]
+		}
+		firstRows, laterRows := map[*scope]dwarf.LineEntry{}, []dwarf.LineEntry(nil)
 		for _, row := range rows {
-			if row.Line != rows[0].Line {
-				break
-			}
 			scope := unit.findScope(row)
 			function := scope.getFunction()
-			if row.Line != s.query.Line && (function == nil || unit.getFirstLine(function, row.File) > s.query.Line) || hasSite[scope] || unit.continuesLine(row) {
+			if _, hasSite := firstRows[scope]; hasSite {
+				laterRows = append(laterRows, row)
 				continue
 			}
-			if hasSite[scope] = true; row.Line < bestLine {
+			if row.Line != s.query.Line && (function == nil || unit.getFirstLine(function, row.File) > s.query.Line) || unit.continuesLine(row) {
+				continue
+			}
+			if firstRows[scope] = row; row.Line < bestLine {
 				bestLine, s.Sites = row.Line, nil
 			}
 			address := row.Address
@@ -275,6 +279,7 @@ func (s *siteSearch) addLines() {
 			}
 			s.addSite(address, unit, scope, row)
 		}
+		s.addCopies(unit, firstRows, laterRows)
 	}
 	if len(s.Files) > 0 && len(s.Sites) == 0 {
 		s.Problem = fmt.Sprintf("%s has code from %s, but none at line %d", s.moduleName, path.Base(s.query.File), s.query.Line)

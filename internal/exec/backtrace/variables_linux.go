@@ -130,13 +130,7 @@ func (v *variableScope) findValue(name string, found resolvedName) (definition d
 	return found.declaration, nil, nil
 }
 
-func (v *variableScope) getOutermostFunction() *scope {
-	function := v.innermost
-	for function.parent != nil {
-		function = function.parent
-	}
-	return function
-}
+func (v *variableScope) getOutermostFunction() *scope { return v.innermost.getOutermost() }
 
 // describeFrame copies all expressions, since its result outlives the mapping of the module.
 func (v *variableScope) describeFrame() condition.Frame {

@@ -1,0 +1,20 @@
+# J23: a line breakpoint misses the copies of an optimized statement
+
+Ids: J23. Tier 1. Status: partly fixed (not the cases below)
+
+**Found by** a tester, on a line of Jansson with 41 passes and no hit. A function of five lines shows it too: it hit in two of four passes, as under GDB.
+
+**Symptom.** At `-O2`, a breakpoint is passed without a stop or a count.
+
+**Cause.** A line had one site in each block. The optimizer copies a statement into the branches before it, and into the iterations of an unrolled or peeled loop.
+
+**Fix.** GCC marks the start of each copy. All statements of a macro have the same marks, and so have the repetitions of a loop's head, so a site at each mark would repeat hits. The locator therefore walks the function's instructions backwards from a mark.
+That gets a site if every path to it comes from an earlier line of the same call, and no path leads from it to another site of the line without such a statement.
+
+**Still open.** A copy has no site in code of Clang, which marks no statements; directly after a case label of a jump table or a landing pad; or as the first statement of a `do` loop. Nor can one exist where the optimizer has merged two lines.
+A process that the command traces itself passes all breakpoints, since a thread has one tracer; the console says so.
+
+**Test.** `TestLineHitsOnceInEachCopyOfItsStatement` (internal/exec/breakpoints). Where `TestHitsAndValuesInOptimizedCodeEqualThoseOfGDB` has more hits than GDB, it requires all of GDB's, and as many as the program has without optimization.
+`TestLineHitsInEachCopyOfClang` is expected to fail.
+
+**Cost.** A function with such a mark is decoded once for each breakpoint in it.
