@@ -252,7 +252,7 @@ func (s *Session) HandlePath(tid int, name string, effect intercept.Effect) erro
 	err = cmp.Or(err, s.countCall(), s.checkRename(e, effect), s.checkDirectoryMode(e), s.checkProcessPath(tid, e, effect), s.checkFirstWrite(tid, e, effect),
 		s.checkTerminalUse(e, effect))
 	if err == nil {
-		err = s.trackOriginal(tid, e, effect)
+		err = cmp.Or(s.trackOriginal(tid, e, effect), s.prepareDirectoryRename(tid, e, effect))
 	}
 	if err != nil && s.ctx.Err() == nil {
 		s.failCommand(err)
