@@ -116,6 +116,9 @@ func (t *threadRun) redoCall(request *pb.Request, match shard.Match) (*pb.Outcom
 		return nil, err
 	}
 	if match.Verdict == shard.Repeat {
+		if err := t.prepareMessage(match.Redo.Step.Message.GetValue()); err != nil {
+			return nil, err
+		}
 		match.Redo.Position = t.interpreter.GetResultPoint()
 		return t.host.applyEffects(t.host.shard.RecordRedo(t.id, match.Redo)), nil
 	}

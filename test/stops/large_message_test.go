@@ -13,9 +13,7 @@ import (
 )
 
 func TestStopIsCompleteWhileALargeMessageIsDecoded(t *testing.T) {
-	harness.SkipUnlessLong(t)
-	cluster := harness.StartCluster(t, 3)
-	build := cluster.SubmitProgram(`
+	checkPausesBesideDecoding(t, `
 def main():
     records = {str(index): [index] for index in range(600000)}
     print("started")
@@ -23,6 +21,28 @@ def main():
         send_message(get_current_thread(), records)
         records = receive_message()
 `)
+}
+
+// Each attempt repeats the receipt of the first, since a send has followed it.
+func TestStopIsCompleteWhileARepeatedLargeMessageIsDecoded(t *testing.T) {
+	checkPausesBesideDecoding(t, `
+def receive_records(parent):
+    records = receive_message()
+    send_message(parent, len(records))
+    fail("transient failure")
+def main():
+    receiver = spawn_thread(receive_records, get_current_thread(), retries = 100)
+    send_message(receiver, {index: [index] for index in range(1200000)})
+    receive_message()
+    print("started")
+    receive_message()
+`)
+}
+
+func checkPausesBesideDecoding(t *testing.T, source string) {
+	harness.SkipUnlessLong(t)
+	cluster := harness.StartCluster(t, 3)
+	build := cluster.SubmitProgram(source)
 	cluster.WaitForLog(build, "started")
 	partialCount := 0
 	for range 8 {
