@@ -180,7 +180,15 @@ func (b *build) replaceSession() {
 				return err
 			}
 			time.Sleep(kernel.DrawDuration(time.Second))
-			session, err := debugger.AttachToBuild(ctx, b.pool.client, b.id, b.handleEvent)
+			session, err := debugger.AttachToBuild(ctx, b.pool.client, b.id, func(event debugger.Event) {
+				// If the build has ended meanwhile, the session has only the cut of its failure, which has no epoch.
+				if event.Stop == nil || event.Stop.GetSnapshot().Epoch != 0 {
+					b.handleEvent(event)
+				}
+			})
+			if err == nil && session.IsPostMortem() {
+				return errors.New("the build has ended")
+			}
 			b.session = cmp.Or(session, b.session)
 			return err
 		})
