@@ -100,6 +100,8 @@ type turn struct {
 	// hasYielded is false until the first yield, since the interpreter's count of steps is not known at the wakeup.
 	hasYielded                    bool
 	firstStepCount, lastStepCount uint64
+	// isCancelled is set from CancelUnrelatedTurns until the thread runs.
+	isCancelled bool
 }
 
 // advanceTurn counts the thread's work at a yield, and ends its turn when that is due.

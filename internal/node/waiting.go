@@ -161,7 +161,7 @@ func (t *thread) waitUntil(activity pb.Activity, awaited condition) error {
 		default:
 			t.leavePosition()
 			t.beginStep()
-			t.frames, t.isPositionRecorded = t.frames[:0], false
+			t.frames, t.isPositionRecorded, t.turn.isCancelled = t.frames[:0], false, false
 			return nil
 		}
 	}

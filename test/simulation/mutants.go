@@ -32,6 +32,7 @@ func listMutants() map[string][]patch {
 		"omitted-hit-repeats":          {replaceText(epoch, " || c.omittedHits[identifyHit(hit)]", "")},
 		"edit-repeats-pass":            {replaceText("allstop/internal/language/interpreter", "t.replay.point.LastBreakpointId != 0", "false")},
 		"edit-logs-no-position":        {replaceText("allstop/internal/node", "b.program == nil || !slices.ContainsFunc(b.breakpoints.Breakpoints, isNew)", "isNew != nil")},
+		"round-ignores-candidates":     {replaceText("allstop/internal/stop/snapshot", "len(s.entries) == 0", "len(s.entries) >= 0")},
 		"revision-before-save":         {replaceText(server, "stopped.Revision > 1", "false")},
 		"refresh-logs-late-lines":      {replaceText(server, "if o.frozenVersion != 0 {\n\t\treturn\n", "if false {\n\t\treturn\n")},
 		"successor-logs-late-lines":    {replaceText(server, "!s.ContinuesSavedStop()", "true")},

@@ -235,6 +235,20 @@ def main(): join_thread(spawn_thread(count, labels = {"os": "linux"}))
 	require.Equal(t, "1", b.evaluateInThread(b.waitForHit().ThreadId, "number"))
 }
 
+func TestSessionIsToldWhyASuccessorHasStoppedTheBuild(t *testing.T) {
+	b := attachToProgram(t, `
+def main():
+    wait_for_file(START)
+    print("waiting on", get_node().name)
+    sleep_ms(3600000)
+`)
+	node, coordinator := b.findPrintingNode("waiting on"), b.findCoordinator()
+	b.cluster.SendSignal(node, syscall.SIGSTOP)
+	defer b.cluster.SendSignal(node, syscall.SIGCONT)
+	b.cluster.KillMember(coordinator)
+	b.waitForOutput("no node of the build could tell its successor whether the build was stopped")
+}
+
 func TestAttachedSessionGetsTheLinesOfAFailover(t *testing.T) {
 	b := attachToProgram(t, `
 def main():

@@ -1523,8 +1523,10 @@ type ThreadReport struct {
 	IsLastCommandOnClient bool `protobuf:"varint,70,opt,name=is_last_command_on_client,json=isLastCommandOnClient" json:"is_last_command_on_client,omitempty"`
 	// For a thread that has moved, by sender: the sequence of the last message that has reached its mailbox.
 	AcceptedSequences map[uint32]uint64 `protobuf:"bytes,40,rep,name=accepted_sequences,json=acceptedSequences" json:"accepted_sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set if the thread was woken with the first hit, and has not had its turn because it cannot reach a breakpoint.
+	IsTurnCancelled bool `protobuf:"varint,41,opt,name=is_turn_cancelled,json=isTurnCancelled" json:"is_turn_cancelled,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ThreadReport) Reset() {
@@ -1641,6 +1643,13 @@ func (x *ThreadReport) GetAcceptedSequences() map[uint32]uint64 {
 	return nil
 }
 
+func (x *ThreadReport) GetIsTurnCancelled() bool {
+	if x != nil {
+		return x.IsTurnCancelled
+	}
+	return false
+}
+
 // EnvelopeHeader describes an envelope that its receiving shard has not acknowledged.
 type EnvelopeHeader struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1655,7 +1664,11 @@ type EnvelopeHeader struct {
 	// For a spawn: the messages that travel in its mailbox.
 	MailboxCount uint32 `protobuf:"varint,7,opt,name=mailbox_count,json=mailboxCount" json:"mailbox_count,omitempty"`
 	// For a message.
-	FromThread    uint32 `protobuf:"varint,40,opt,name=from_thread,json=fromThread" json:"from_thread,omitempty"`
+	FromThread uint32 `protobuf:"varint,40,opt,name=from_thread,json=fromThread" json:"from_thread,omitempty"`
+	// For a result: the thread that has ended.
+	EndedThread uint32 `protobuf:"varint,41,opt,name=ended_thread,json=endedThread" json:"ended_thread,omitempty"`
+	// For the spawn of a thread that has not run yet: its entry function, as an index into Program.functions.
+	EntryFunction *uint32 `protobuf:"varint,42,opt,name=entry_function,json=entryFunction" json:"entry_function,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1739,6 +1752,20 @@ func (x *EnvelopeHeader) GetFromThread() uint32 {
 	return 0
 }
 
+func (x *EnvelopeHeader) GetEndedThread() uint32 {
+	if x != nil {
+		return x.EndedThread
+	}
+	return 0
+}
+
+func (x *EnvelopeHeader) GetEntryFunction() uint32 {
+	if x != nil && x.EntryFunction != nil {
+		return *x.EntryFunction
+	}
+	return 0
+}
+
 type ShardReport struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Shard      uint32                 `protobuf:"varint,1,opt,name=shard" json:"shard,omitempty"`
@@ -1749,9 +1776,11 @@ type ShardReport struct {
 	Accepted       []uint64          `protobuf:"varint,5,rep,packed,name=accepted" json:"accepted,omitempty"`
 	Unacknowledged []*EnvelopeHeader `protobuf:"bytes,6,rep,name=unacknowledged" json:"unacknowledged,omitempty"`
 	// The number of log lines that the shard has printed. The report counts once the coordinator has them all.
-	LineCount     uint64 `protobuf:"varint,7,opt,name=line_count,json=lineCount" json:"line_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LineCount uint64 `protobuf:"varint,7,opt,name=line_count,json=lineCount" json:"line_count,omitempty"`
+	// If a thread of the shard is at a breakpoint: the entry functions whose own calls can reach one, as indexes into Program.functions.
+	HittingEntries []uint32 `protobuf:"varint,8,rep,packed,name=hitting_entries,json=hittingEntries" json:"hitting_entries,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
@@ -1831,6 +1860,13 @@ func (x *ShardReport) GetLineCount() uint64 {
 		return x.LineCount
 	}
 	return 0
+}
+
+func (x *ShardReport) GetHittingEntries() []uint32 {
+	if x != nil {
+		return x.HittingEntries
+	}
+	return nil
 }
 
 // Report is a node's state at the cut. A node whose report has an UNCONFIRMED or LOST thread sends a second
@@ -2746,7 +2782,7 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x06parent\x18\x04 \x01(\rR\x06parent\x12%\n" +
 	"\x0espawn_function\x18\x05 \x01(\rR\rspawnFunction\x12\x1d\n" +
 	"\n" +
-	"spawn_line\x18\x06 \x01(\rR\tspawnLine\"\xd1\x04\n" +
+	"spawn_line\x18\x06 \x01(\rR\tspawnLine\"\xfd\x04\n" +
 	"\fThreadReport\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.allstop.v1.ThreadStateR\x05state\x120\n" +
@@ -2760,10 +2796,11 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\fis_on_client\x18\x14 \x01(\bR\n" +
 	"isOnClient\x128\n" +
 	"\x19is_last_command_on_client\x18F \x01(\bR\x15isLastCommandOnClient\x12^\n" +
-	"\x12accepted_sequences\x18( \x03(\v2/.allstop.v1.ThreadReport.AcceptedSequencesEntryR\x11acceptedSequences\x1aD\n" +
+	"\x12accepted_sequences\x18( \x03(\v2/.allstop.v1.ThreadReport.AcceptedSequencesEntryR\x11acceptedSequences\x12*\n" +
+	"\x11is_turn_cancelled\x18) \x01(\bR\x0fisTurnCancelled\x1aD\n" +
 	"\x16AcceptedSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8c\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xdd\x02\n" +
 	"\x0eEnvelopeHeader\x12\x19\n" +
 	"\bto_shard\x18\x01 \x01(\rR\atoShard\x12#\n" +
 	"\rlink_sequence\x18\x02 \x01(\x04R\flinkSequence\x12\x1b\n" +
@@ -2772,7 +2809,9 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x05spawn\x18\x06 \x01(\v2\x16.allstop.v1.ThreadInfoR\x05spawn\x12#\n" +
 	"\rmailbox_count\x18\a \x01(\rR\fmailboxCount\x12\x1f\n" +
 	"\vfrom_thread\x18( \x01(\rR\n" +
-	"fromThread\"\x8a\x02\n" +
+	"fromThread\x12!\n" +
+	"\fended_thread\x18) \x01(\rR\vendedThread\x12,\n" +
+	"\x0eentry_function\x18* \x01(\rB\x05\xaa\x01\x02\b\x01R\rentryFunction\"\xb3\x02\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
 	"\n" +
@@ -2783,7 +2822,8 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\baccepted\x18\x05 \x03(\x04R\baccepted\x12B\n" +
 	"\x0eunacknowledged\x18\x06 \x03(\v2\x1a.allstop.v1.EnvelopeHeaderR\x0eunacknowledged\x12\x1d\n" +
 	"\n" +
-	"line_count\x18\a \x01(\x04R\tlineCount\"\xc6\x03\n" +
+	"line_count\x18\a \x01(\x04R\tlineCount\x12'\n" +
+	"\x0fhitting_entries\x18\b \x03(\rR\x0ehittingEntries\"\xc6\x03\n" +
 	"\x06Report\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1b\n" +

@@ -125,6 +125,9 @@ func (s *Server) openStream(session *session, stream *eventStream) error {
 	state := s.describeState()
 	state.LineCounts = maps.Clone(s.output.publishedLineCounts)
 	s.enqueueEvent(session, state)
+	for _, notice := range s.ListStopNotices() {
+		s.enqueueEvent(session, newNotice("%s", notice))
+	}
 	s.sendClientMessages(s.clientMessages...)
 	if notice := s.DescribeMissingBreakpoints(); notice != "" {
 		s.enqueueEvent(session, newNotice("%s", notice))

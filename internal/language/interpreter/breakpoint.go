@@ -71,7 +71,32 @@ func (p *Program) SetBreakpoints(set *pb.BreakpointSet) {
 		}
 	}
 	p.reachingEntries.Store(new(p.index.FindReachingEntries(slices.Collect(maps.Keys(armedSites)), "breakpoint")))
+	p.hittingEntries.Store(new(p.findHittingEntries(armedSites)))
 	p.breakpointSet.Store(set)
+}
+
+func (p *Program) findHittingEntries(armedSites map[int][]*breakpoint) (entries []uint32) {
+	var sites []int
+	for site, breakpoints := range armedSites {
+		if slices.ContainsFunc(breakpoints, func(b *breakpoint) bool { return b.message == nil }) {
+			sites = append(sites, site)
+		}
+	}
+	for index, isCalling := range p.index.FindCallingEntries(sites, "breakpoint") {
+		if isCalling && p.index.Functions[index].IsTopLevel {
+			entries = append(entries, uint32(index))
+		}
+	}
+	return entries
+}
+
+// ListHittingEntries returns the indexes of the entry functions whose own calls can reach breakpoint() or a breakpoint other than a logpoint.
+// The result must not be mutated.
+func (p *Program) ListHittingEntries() []uint32 {
+	if entries := p.hittingEntries.Load(); entries != nil {
+		return *entries
+	}
+	return nil
 }
 
 // MayReachBreakpoint is false if a thread whose entry function has the index entryFunction can reach neither a breakpoint nor breakpoint().
