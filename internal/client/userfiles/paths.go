@@ -260,8 +260,10 @@ func (s *Server) readFact(node *pathNode, parentAccess *directoryAccess) *pb.Fil
 		if fact := s.describeFile(node, parentAccess); fact != nil {
 			return fact
 		}
+		// No fact describes that stamp, which may stay, as for a link in /proc that cannot be read.
+		node.stamp = filestamp.Stamp{}
 	}
-	return newWithheldFact("it keeps changing")
+	return newWithheldFact("it keeps changing, or cannot be read")
 }
 
 func (n *pathNode) getSystemPath() string {
