@@ -59,6 +59,20 @@ func TestNodeThatCannotGiveAwayItsArtifactsExitsWithAnError(t *testing.T) {
 	t.Fatal("all nodes have exited with another code than 3")
 }
 
+func TestLeavingNodeTakesNoFailureOfTheOthersForAShutdown(t *testing.T) {
+	// A sync returns once both nodes have the artifact.
+	p := startHandoverPool(t, 2, "--leave-timeout", "3s")
+	p.requireResult(p.submitProgram("def main():\n    return sync_artifact(write_artifact('content')).size\n"), "7")
+	leaving := p.Nodes[0]
+	p.Nodes[1].KillProcess()
+	harness.WaitUntil(t, "the other node is dead", func() bool {
+		return strings.Count(p.Client.RunAllstop("nodes", "--json").RequireSuccess(t), `"dead"`) == 1
+	})
+	leaving.BeginDeparture()
+	require.Equal(t, 3, leaving.WaitForExitCode())
+	require.Contains(t, leaving.ReadLog(), "may have the last copies")
+}
+
 func TestDrainOfALeavingNodeIsAudited(t *testing.T) {
 	p := startHandoverPool(t, 4, "--leave-timeout", "1h")
 	build, node := p.submitWaitingCommand()
