@@ -45,3 +45,5 @@ Asking the other nodes for the same pins would decide more cases, but would refu
 **Reopened and ended.** `cluster up` had adopted any directory without a record. It now does so only in the one migration of a cluster from before pool ids: see [the limits of pools and stops](../undecidable-cases.md).
 
 **Checked by an independent model,** for the migration: see [the review](../review-of-watched-commands.md).
+
+**No expected failure.** The remaining case was examined again. A test that requires its refusal can never pass beside `TestLocalClusterWithoutPoolRecordsOpensWhole`, whose directories have the same content and must be adopted.

@@ -30,3 +30,5 @@ Waiting for the nodes only moves the case: nodes that were off during the growth
 **End.** Impossible for reads without any contact. The controller accepts no build alone, and a restarted node now exposes it too. See [the declared history](../declared-pool-history.md).
 
 **Checked by an independent model.** The argument holds, also for builds if the only node that joins was off during the growth. A client that has seen the growth now refuses the controller: see [the limits of pools and stops](../undecidable-cases.md).
+
+**No expected failure.** The client gets the same answers as from a real pool of one, which it must accept, so no such test could ever pass.

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/base/pb"
-	"allstop/test/harness/knownbug"
 )
 
 // newLabeledPool returns a pool whose one shard needs the labels that only its owner has, and that shard's backups.
@@ -72,11 +71,18 @@ func TestLogIsRepairedWhileAllNodesWithItsLabelsAreDown(t *testing.T) {
 	require.Same(t, owner.Record.Peer, pool.shards[0].Active.Owner)
 }
 
-func TestThreadDoesNotWaitForLabelsThatNoRegisteredNodeHas(t *testing.T) {
+// The pool removes a dead spot node by itself, and the loss of those nodes may cost only time.
+func TestThreadOutlastsTheRemovalOfTheLastNodeWithItsLabels(t *testing.T) {
 	pool, owner, _ := newLabeledPool(t)
 	require.Empty(t, pool.killAndRepair(owner))
 	pool.nodes = slices.DeleteFunc(pool.nodes, func(node *pb.NodeStatus) bool { return node == owner })
-	knownbug.ExpectFailure(t, "labels-1", "", pool.repairShards(false).waitingReason)
+	require.Empty(t, pool.killAndRepair())
+	require.Equal(t, `waiting for a live node with the labels {"os": "linux"}`, pool.repairShards(false).waitingReason)
+
+	restartNode(owner)
+	pool.nodes = append(pool.nodes, owner)
+	require.Empty(t, pool.killAndRepair())
+	require.Same(t, owner.Record.Peer, pool.shards[0].Active.Owner)
 }
 
 func TestCopiedLogSurvivesTheRemainingSpotNodes(t *testing.T) {
