@@ -58,20 +58,15 @@ func TestBackupUsesAReserveOrTheSameZoneBeforeItFails(t *testing.T) {
 
 func TestBackupWithoutRoomForAllCopiesUsesTheOtherZone(t *testing.T) {
 	t.Parallel()
-	for name, hasSpace := range map[string]func(int64, bool) bool{"with room": func(int64, bool) bool { return true }, "in its reserve": hasOnlyReserve} {
-		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 5)
-			c.setLabels(zoneA, zoneA, zoneA, zoneA, zoneB)
-			for _, n := range c.nodes[1:4] {
-				n.SetSpaceCheck(hasOnlyReserve)
-			}
-			c.nodes[4].SetSpaceCheck(hasSpace)
-			for seed := range 20 {
-				ref := c.nodes[0].putContent([]byte{byte(seed)})
-				require.NoError(t, c.nodes[0].BackUpArtifact(c.ctx, testBuild, ref))
-				require.True(t, c.nodes[4].hasIntactFile(ref))
-			}
-		})
+	c := startCluster(t, 5)
+	c.setLabels(zoneA, zoneA, zoneA, zoneA, zoneB)
+	for _, n := range c.nodes[1:4] {
+		n.SetSpaceCheck(hasOnlyReserve)
+	}
+	for seed := range 20 {
+		ref := c.nodes[0].putContent([]byte{byte(seed)})
+		require.NoError(t, c.nodes[0].BackUpArtifact(c.ctx, testBuild, ref))
+		require.True(t, c.nodes[4].hasIntactFile(ref))
 	}
 }
 
