@@ -23,6 +23,6 @@ A node now withholds those slots only while less than a tenth of its memory, and
 | Part | State |
 |---|---|
 | Entries of ended threads | A node charges them to their build, which fails at the heap limit. Any thread may join any other, so they need an index on disk. `TestEntriesOfEndedThreadsLeaveMemory` is expected to fail. |
-| A command's memory | With `memory_mib=8`, 11 of 20 runs of `dd` that filled 12 MiB once succeeded, and 0 of 20 that filled it 500 times. `ru_maxrss` would show a peak, but counts mapped files, which the limit excludes. `memory.max` needs a delegated cgroup controller. `TestMemoryLimitAppliesBetweenSamples` is expected to fail. |
+| A command's memory | With `memory_mib=8`, 11 of 20 runs of `dd` that filled 12 MiB once succeeded, and 0 of 20 that filled it 500 times. `ru_maxrss` would show a peak, but counts mapped files, which the limit excludes: it was 131,340 KiB for 128 MiB of anonymous memory, and 131,376 for a mapped file. `ru_minflt` differed, with 32,786 against 2,066, but bounds neither kind, so a verdict from both could kill a good command. `memory.max` needs a delegated cgroup controller. `TestMemoryLimitAppliesBetweenSamples` is expected to fail. |
 | The artifact index | A node loads an entry for each pinned artifact, and charges no build for it. Repair, eviction and collection traverse these entries, so all of them would need an index on disk. `TestIndexEntriesOfUnusedArtifactsStayOnDisk` is expected to fail. |
 | A large shard's log | A log is compacted only if the heap has room for the shard's image. After 300 MB of messages, the backups held 316 and 320 MiB if `main` also had 55 MB of unreceived messages, and at most 1 MiB otherwise. Compacting regardless could get the node killed, so the image would have to be streamed while the shard changes. `TestLogOfALargeShardIsCompacted` is expected to fail. |
