@@ -57,8 +57,6 @@ type shardSet struct {
 	standbys map[ids.Shard]*shardHost
 	// lastDirective is that of the last directive other than a probe, and lastAssignment is Assignment.directive_sequence.
 	lastDirective, lastAssignment directivePosition
-	// handoverAssignments holds lastAssignment as of the last handover of each shard to this node.
-	handoverAssignments map[ids.Shard]directivePosition
 	// previousOwners holds every ownership that the table has replaced.
 	previousOwners map[shardOwner]bool
 	// isOpen is set while the shards may accept and release envelopes.
@@ -97,7 +95,6 @@ func newShardSet(services shardServices) *shardSet {
 		shardServices: services,
 		table:         map[ids.Shard]*pb.Shard{}, hasOpened: map[ids.Shard]bool{}, retainedImages: map[ids.Shard]retainedImage{},
 		refusedThreads: map[ids.Thread]bool{}, previousOwners: map[shardOwner]bool{}, standbys: map[ids.Shard]*shardHost{},
-		handoverAssignments: map[ids.Shard]directivePosition{},
 	}
 	s.scheduleTick = s.lock.newDelayedCall(shard.TickInterval, s.handleTick)
 	s.scheduleSpanFlush = s.lock.newDelayedCall(spanFlushDelay, s.flushSpans)

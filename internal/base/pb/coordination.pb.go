@@ -1016,8 +1016,8 @@ type Assignment struct {
 	RevokeShards bool `protobuf:"varint,3,opt,name=revoke_shards,json=revokeShards" json:"revoke_shards,omitempty"`
 	// The receiver is to start or activate another generation of a shard, whose threads wait for that.
 	IsUrgent bool `protobuf:"varint,4,opt,name=is_urgent,json=isUrgent" json:"is_urgent,omitempty"`
-	// The sequence of the coordinator's last directive to any node. A shard that is handed over to the receiver starts only
-	// after a later one, because the receiver's gate may be in the state of a time when it was no member.
+	// The sequence of the coordinator's last directive to any node, as of the last time that the receiver became the owner of a shard.
+	// A shard starts only after a later one, because the receiver's gate may have missed a stop or a change of breakpoints.
 	// It is 0 while the build waits for its start: no gate has been open, and no directive would follow.
 	DirectiveSequence uint64 `protobuf:"varint,5,opt,name=directive_sequence,json=directiveSequence" json:"directive_sequence,omitempty"`
 	// That of BuildOptions.
