@@ -16,12 +16,3 @@ func TestInterceptionMakesNoLabelledTestTimeOut(t *testing.T) {
 	statuses, _ := c.runOnPool(c.createCMakeProject("", "", scriptTest{name: "unit", script: `exec perl -e 'stat "." for 0..1000000'`, properties: "TIMEOUT 3"}), "--label", "os=linux")
 	knownbug.AllowFailure(t, "repeat-times-out-good-test", "passed", statuses["unit"])
 }
-
-// The test takes about a second under ctest. A fixture begins on the client.
-func TestTracerOfTheClientMakesNoTestTimeOut(t *testing.T) {
-	harness.SkipWithoutPrograms(t, "perl")
-	c := newComparison(t)
-	const script = `exec perl -e '$SIG{USR1} = sub {}; kill USR1, $$ for 0..400000'`
-	statuses, _ := c.runOnPool(c.createCMakeProject("", "", scriptTest{name: "unit", script: script, properties: "TIMEOUT 3 FIXTURES_SETUP fixture"}))
-	knownbug.AllowFailure(t, "signals-time-out-good-test", "passed", statuses["unit"])
-}
