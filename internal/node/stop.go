@@ -102,6 +102,22 @@ type turn struct {
 	firstStepCount, lastStepCount uint64
 	// isCancelled is set from CancelUnrelatedTurns until the thread runs.
 	isCancelled bool
+	// readCount is the number of calls of read_artifact.
+	readCount int
+}
+
+// maxTurnReadCount bounds the small artifacts that one turn reads, since a read takes much time for its steps.
+const maxTurnReadCount = 8
+
+// waitWithinTurn makes the safe points of wait part of the thread's turn, so that concurrent hits after it share an epoch.
+func (t *thread) waitWithinTurn(wait func() error) error {
+	waker, isFresh, turn := t.waker, t.task.IsFresh(), t.turn
+	t.setPassConcurrent(isFresh)
+	err := wait()
+	t.waker, t.turn = waker, turn
+	t.task.SetFresh(isFresh)
+	t.setPassConcurrent(false)
+	return err
 }
 
 // advanceTurn counts the thread's work at a yield, and ends its turn when that is due.

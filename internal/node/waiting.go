@@ -79,7 +79,7 @@ func (t *thread) wakeIfRunnable() {
 // enterSafePoint marks the thread as no longer active, and tells the gate, whose report may be waiting for that.
 func (t *thread) enterSafePoint(next scheduler.Status) {
 	t.recordDuePosition(t.activity)
-	t.waker, t.turn.hasYielded = waker{}, false
+	t.waker, t.turn.hasYielded, t.turn.readCount = waker{}, false, 0
 	t.build.gate.CountWork(gate.CallStepCount)
 	t.releasePermit()
 	t.task.EnterSafePoint(next)

@@ -24,7 +24,11 @@ A stop that ends with such wakeups pending names the limit `time`. The decision 
 **Cost.** Such a stop took 31 to 37 ms instead of 11 to 14 in the simulation, and 55 to 65 ms with two joins, where it had taken several stops. If a thread that could hit has traffic and does not hit, a stop takes up to two rounds that add nothing;
 if it has joined threads whose own joins keep ending, up to ten within 60 ms. Separate machines were not measured.
 
-**Left.** The failure of a thread that cannot reach a breakpoint is not awaited. Neither is such a thread's relative sleep on a node that resumed late, since a round does not start the clock, or a spawn that waits for a lease, which may add nodes to the stop. These name no cause.
+**Artifacts.** A tester also found that 40 threads which read 3 bytes before their hit took 24 stops for 10 storms, and 14 after `write_artifact`. A read, and the wait for a permit to write, ended the thread's turn.
+Both are now part of it, for up to eight reads of 64 KiB, and both programs take 10 stops: `TestStormAfterSmallArtifactsIsOneEpoch`. A stop waits for such a read by a thread that can hit, for at most its 115 ms.
+That tester's storms of 40 and 200 spawns split 18 to 30 times in 30 before, and now never.
+
+**Left.** A larger read or a sync, as in `save_checkpoint`, still ends the turn. The failure of a thread that cannot reach a breakpoint is not awaited. Neither is such a thread's relative sleep on a node that resumed late, since a round does not start the clock, or a spawn that waits for a lease, which may add nodes to the stop. These name no cause.
 
 **Test.** The simulation's storms, with the mutant `round-ignores-candidates`; `TestDeliveryRoundCompletesTheWakeupsOfCandidates` and `TestCancelledTurnIsRepeatedOnlyIfACandidateWaitsForItsThread`.
 `TestFailureOfAWokenThreadThatCannotReachABreakpointSharesTheStop` is expected to fail.
