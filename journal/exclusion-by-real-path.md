@@ -62,6 +62,14 @@ Without a pool, with the rules `*.pem` and `node_modules/` and the tree above, o
 | Eight local edges | 1.61, 1.51, 1.48 | 1.48, 1.67, 1.49 |
 | One edge that creates and removes 20,000 files in a new directory | 2.07, 2.18, 2.57 | 2.09, 2.72, 2.43 |
 
+Full builds on three local nodes with these watches, once each. The ordinary rules are `.env`, `*.pem` and `*.key`, and opened no period in any project.
+
+| Project | Edges | On the pool with the ordinary rules | On the pool or from its cache with one more excluded source |
+|---|---|---|---|
+| json-c 0.16, with tests | 85 | 83 | 54 (`linkhash.c`) |
+| libarchive 3.6.2, without tests | 268 | 266 | 260 (`archive_cryptor.c`) |
+| Mbed TLS 2.28.3, without tests | 257 | 223 | 190 (`aria.c`) |
+
 ## What remains
 
 A copy among the sources by plain `make`, `cp` or a failed command of plain Ninja equals a file that the user has written. So does a copy by a failed command of plain Ninja before a new configuration by Meson, GN or a CMake before 3.24, which do not date their start.
