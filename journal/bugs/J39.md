@@ -22,6 +22,8 @@ Nothing is refused while the commands of a build exceed their own limit, since t
 | **A node that has refused a replica does so too** | Chosen |
 
 **Test.** `TestBuildThatStoresWithoutEndSparesOtherBuilds` (test/recovery) and `TestBuildAboveItsLimitGetsNoMoreOfANearlyFullDisk` (internal/store/artifact).
+On four disks of 120 MiB, eight threads that stored outputs left 26 MiB free on each, and ones that synced 9 kB at a time 18 to 45. A small build then succeeded within a second.
+It did so too after histories that grew without end, but those left only 1 to 39 MiB. From reading, a segment that its own node refuses is written to another without this check, before its sync fails the build.
 
 **Cost.** Such a build can use 79% of a disk, or all but 11 GiB of one above 128 GiB, instead of all of it. Each new copy costs one `statfs`, and while less than that is free the index is traversed every 2 s.
 A node that refuses a write still counts as impaired for 5 s, so other builds' threads may move. The owner still cannot free synced copies before the retention ends.
