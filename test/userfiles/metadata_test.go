@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"allstop/internal/client/userfiles"
 	"allstop/test/harness"
 )
 
@@ -73,4 +74,13 @@ func TestEdgeThatMeetsSpecialModeBitsRunsOnTheClient(t *testing.T) {
 	}
 	runOnHost(t, p.directory, "chmod u+s src/helper")
 	require.Contains(t, p.runScript("stat --format=%a SRC/helper").FallbackReason, "setuid")
+}
+
+// The client must not hash the neighbors of the target in its own /proc, among which pagemap has 256 GiB.
+func TestLinkIntoProcLeadsToThatOfTheCommand(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, startCluster(t), "alice", files{"src/name": "-> /proc/self/comm", "src/script": "cat ../src/name"})
+	p.requireLocalResult("sh SRC/script")
+	p.requireLocalResult("cat SRC/name", func(config *userfiles.JobConfig) { config.Inputs = []string{"../src/name"} })
+	require.False(t, p.server.CanSendFile("/proc/self/environ"))
 }

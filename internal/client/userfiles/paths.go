@@ -276,7 +276,7 @@ func (n *pathNode) getSystemPath() string {
 // describeFile returns the fact for node.stamp, or nil if the path no longer has that stamp.
 func (s *Server) describeFile(node *pathNode, parentAccess *directoryAccess) *pb.FileFact {
 	stamp := node.stamp
-	if stamp.IsRegular() && filetree.IsWithin(node.path, kernelDirectory) {
+	if stamp.IsRegular() && (filetree.IsWithin(node.path, kernelDirectory) || filetree.IsWithin(node.path, "/proc")) {
 		return s.describeKernelFile(node)
 	}
 	if reason := s.findWithholdingReason(node, parentAccess); reason != "" {
