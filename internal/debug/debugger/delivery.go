@@ -49,7 +49,7 @@ func (d *eventDelivery) deliverEventIf(event Event, admitEvent func() bool) {
 
 func (d *eventDelivery) deliverEventLocked(event Event) {
 	if event.Stop != nil || event.Kind == EventRunning {
-		d.shown.closeGDB()
+		d.shown.passGDB(event.Stop)
 		d.shown = event.Stop
 	}
 	if d.ctx.Err() == nil {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
@@ -62,6 +63,8 @@ type nativeStacks struct {
 	fetchMutex sync.Mutex
 	sources    sourceFinder
 	variables  nativeVariables
+	// inheritedVariables, unless nil, is that of an earlier revision, and replaces variables.
+	inheritedVariables atomic.Pointer[nativeVariables]
 	// frames maps a thread id to its []NativeFrame.
 	frames sync.Map
 }
