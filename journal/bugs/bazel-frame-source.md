@@ -15,4 +15,4 @@ Rejected: taking a file that is older than the program, or than the start of Baz
 
 **Test.** `TestNativeFrameHasOnlyTheSourceThatMakeHasCompiled` (test/makepool) and `TestBazel`.
 
-**Cost.** Only for outputs with debug information, the client hashes the output and the objects among its inputs, under Bazel also its sources, and writes one file. That was not timed.
+**Cost.** Only for outputs with debug information, the client hashes the output and the objects and sources among its inputs, and writes one file. That was not timed.

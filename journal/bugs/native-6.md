@@ -14,7 +14,7 @@ Ids: native-6. Tier 3. Status: open
 | 3 | A step into a function of Clang ends after the prologue, and GDB's at its entry | Chosen in [optimized-code](../optimized-code.md) |
 | 1 | `next` ends in a landing pad, where GDB loses the step | As the manual says |
 | 1 | A step starts from the line of the hit, and GDB's from the last statement at that address | It follows from the line that was shown |
-| 2 | The instructions of an inlined call and its caller alternate. GDB stops where the call resumes, in the middle of a line, and Allstop goes on. | Not decided: one of Allstop's steps ended in the function's cold part, for a cause that was not traced |
+| 2 | The instructions of an inlined call and its caller alternate. GDB stops where the call resumes, in the middle of a line, and Allstop goes on. | No statement begins there, so either end is arbitrary |
 
 Copying GDB would make the first four worse, so nothing was changed.
 

@@ -45,9 +45,14 @@ func TestNativeFrameHasOnlyTheSourceThatMakeHasCompiled(t *testing.T) {
 	}
 	require.Equal(t, []string{p.getPath("crash.h"), p.getPath("main.c")}, listSourcePaths())
 
+	// Make builds nothing for a replacement with an old time.
+	p.writeFile("other.h", "// Never compiled.\n")
+	require.NoError(t, os.Chtimes(p.getPath("other.h"), time.Time{}, time.Now().Add(-time.Hour)))
+	require.NoError(t, os.Rename(p.getPath("other.h"), p.getPath("crash.h")))
+	require.Equal(t, []string{p.getPath("main.c")}, listSourcePaths())
+
 	// The program is linked again, and so is newer than the edited header.
 	p.writeFile("crash.h", "// Edited.\n")
-	require.NoError(t, os.Chtimes(p.getPath("crash.h"), time.Time{}, time.Now()))
 	require.NoError(t, os.Remove(p.getPath("app")))
 	require.Equal(t, []string{p.getPath("main.c")}, listSourcePaths())
 }

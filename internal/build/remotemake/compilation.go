@@ -213,7 +213,7 @@ func (c *compilation) recordSources(verification *userfiles.Verification) {
 			inputs = append(inputs, used)
 		}
 	}
-	_ = sourcecheck.RecordCompilation(outputs, inputs, verification.Time) // The build does not need the record.
+	_ = sourcecheck.RecordCompilation(outputs, inputs, verification.HasChanged) // The build does not need the record.
 }
 
 // listVariables returns the arguments of run_recipe in threads.star.

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"allstop/internal/base/filestamp"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
 	"allstop/internal/language/ninja"
@@ -104,8 +105,13 @@ func (c *Checker) matchesNinjaLogs(candidate *pb.SourceCandidate, source fs.File
 	if startTime := c.startTime.UnixNano(); c.config.Manifest != "" && startTime <= candidate.ModuleModifiedNs {
 		updateTime = startTime
 	}
+	// A rename or a copy can keep an old modification time. The file of an edge can be installed after its readers have run on the pool.
+	changeTime := source.ModTime().UnixNano()
+	if records.findProducer(candidate.Path) == nil {
+		changeTime = max(changeTime, filestamp.NewStamp(source).ChangedNs, filestamp.ReadStamp(candidate.Path).ChangedNs)
+	}
 	readers := records.listReaders(records.findProducer(candidate.Module), source)
 	return len(readers) > 0 && !slices.ContainsFunc(readers, func(edge *ninja.Edge) bool {
-		return source.ModTime().UnixNano() > max(records.sourceTimes[edge], updateTime)
+		return changeTime > max(records.sourceTimes[edge], updateTime)
 	})
 }

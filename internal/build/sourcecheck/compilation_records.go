@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"allstop/internal/base/filestamp"
 	"allstop/internal/base/limits"
 )
 
@@ -20,9 +21,8 @@ const recordLifetime = 30 * 24 * time.Hour
 
 // compilationRecord says from what a compiler or linker has made one object or program. Its file is named after the digest of that output.
 type compilationRecord struct {
-	// Sources has the digest of each source by its name. A source with the digest "" had not been modified after TimeNs.
+	// Sources has the digest of each source by its name.
 	Sources map[string]string
-	TimeNs  int64
 	// Objects has the digests of the inputs that have debug information themselves.
 	Objects []string
 }
@@ -62,19 +62,33 @@ func computeFileDigest(path string) (string, error) {
 	return computeDigest(file)
 }
 
-// RecordCompilation notes that a command has made outputs from inputs, none of which had been modified after inputTime. All paths are absolute.
-// After an error, frames lack their source text.
-func RecordCompilation(outputs, inputs []string, inputTime time.Time) error {
-	return recordOutputs(outputs, inputs, inputTime.UnixNano(), func(path string, record *compilationRecord) (err error) {
-		record.Sources[path] = ""
-		return nil
+// sourceDigests saves each compilation the reading of the headers that others have included.
+var sourceDigests = filestamp.Cache[string]{MaxCount: 1 << 16}
+
+// RecordCompilation notes that a command has made outputs from inputs. All paths are absolute. hasChanged reports whether an input
+// with stamp differs from what the command has read. After an error, frames lack their source text.
+func RecordCompilation(outputs, inputs []string, hasChanged func(path string, stamp filestamp.Stamp) bool) error {
+	return recordOutputs(outputs, inputs, func(path string, record *compilationRecord) (err error) {
+		switch stamp := filestamp.ReadStamp(path); {
+		case stamp.IsRegular() && stamp.Size <= limits.NativeSourceSize:
+			record.Sources[path], err = sourceDigests.ComputeValue(path, stamp, func(file *os.File) (string, error) { return computeDigest(file) })
+			if err == nil && hasChanged(path, stamp) {
+				err = filestamp.ErrChanged
+			}
+		case stamp.IsLink():
+			// Debug information names the link, which may later lead to another source.
+			if info, statErr := os.Stat(path); statErr == nil && info.Mode().IsRegular() && info.Size() <= limits.NativeSourceSize {
+				record.Sources[path], err = computeFileDigest(path)
+			}
+		}
+		return err
 	})
 }
 
 // RecordAction is RecordCompilation for a command whose inputs in directory include copies of the files of workspace, under the same names.
 // It leaves out the sources that canSendFile refuses.
 func RecordAction(outputs, inputs []string, directory, workspace string, canSendFile func(path string) bool) error {
-	return recordOutputs(outputs, inputs, 0, func(path string, record *compilationRecord) (err error) {
+	return recordOutputs(outputs, inputs, func(path string, record *compilationRecord) (err error) {
 		name, _ := filepath.Rel(directory, path) // Both paths are absolute.
 		if info, statErr := os.Stat(filepath.Join(workspace, name)); statErr == nil && info.Size() <= limits.NativeSourceSize && canSendFile(path) {
 			record.Sources[name], err = computeFileDigest(path)
@@ -83,7 +97,7 @@ func RecordAction(outputs, inputs []string, directory, workspace string, canSend
 	})
 }
 
-func recordOutputs(outputs, inputs []string, timeNs int64, addSource func(path string, record *compilationRecord) error) error {
+func recordOutputs(outputs, inputs []string, addSource func(path string, record *compilationRecord) error) error {
 	var outputDigests []string
 	for _, path := range outputs {
 		digest, err := identifyOutput(path)
@@ -96,7 +110,7 @@ func recordOutputs(outputs, inputs []string, timeNs int64, addSource func(path s
 	if len(outputDigests) == 0 {
 		return nil
 	}
-	record := &compilationRecord{Sources: map[string]string{}, TimeNs: timeNs}
+	record := &compilationRecord{Sources: map[string]string{}}
 	for _, path := range inputs {
 		if !isObjectName(path) {
 			if err := addSource(path, record); err != nil {
@@ -153,13 +167,14 @@ func readRecord(digest string) (*compilationRecord, error) {
 	return record, errors.Join(gob.NewDecoder(file).Decode(record), os.Chtimes(file.Name(), time.Time{}, time.Now()))
 }
 
-// readLineage returns the records of the program at path and of all its objects, or nil if one is missing. That object could have any text of any source.
-func readLineage(path string) (records []*compilationRecord) {
+// readLineage returns the digest of each source of the program at path, or "" for one of which it has several texts. It returns nil if
+// the record of an object is missing. That object could have any text of any source.
+func readLineage(path string) map[string]string {
 	digest, err := computeFileDigest(path)
 	if err != nil {
 		return nil
 	}
-	isVisited := map[string]bool{}
+	sources, isVisited := map[string]string{}, map[string]bool{}
 	for queue := []string{digest}; len(queue) > 0; queue = queue[1:] {
 		if isVisited[queue[0]] {
 			continue
@@ -168,7 +183,13 @@ func readLineage(path string) (records []*compilationRecord) {
 		if err != nil {
 			return nil
 		}
-		isVisited[queue[0]], records, queue = true, append(records, record), append(queue, record.Objects...)
+		for name, digest := range record.Sources {
+			if other, isKnown := sources[name]; isKnown && other != digest {
+				digest = ""
+			}
+			sources[name] = digest
+		}
+		isVisited[queue[0]], queue = true, append(queue, record.Objects...)
 	}
-	return records
+	return sources
 }

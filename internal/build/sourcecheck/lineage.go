@@ -12,11 +12,11 @@ import (
 // moduleLineage is the result of readLineage for one state of a program's file.
 type moduleLineage struct {
 	file    fs.FileInfo
-	records []*compilationRecord
+	sources map[string]string
 }
 
 // loadLineage returns nil if the module of candidate has been replaced, or lacks a record.
-func (c *Checker) loadLineage(candidate *pb.SourceCandidate) []*compilationRecord {
+func (c *Checker) loadLineage(candidate *pb.SourceCandidate) map[string]string {
 	file, err := os.Stat(candidate.Module)
 	if err != nil || !file.Mode().IsRegular() || file.ModTime().UnixNano() != candidate.ModuleModifiedNs {
 		return nil
@@ -31,7 +31,7 @@ func (c *Checker) loadLineage(candidate *pb.SourceCandidate) []*compilationRecor
 		known = moduleLineage{file, readLineage(candidate.Module)}
 		c.lineages[candidate.Module] = known
 	}
-	return known.records
+	return known.sources
 }
 
 // maxLineageCount bounds Checker.lineages.
@@ -39,20 +39,18 @@ const maxLineageCount = 16
 
 // matchesLineage reports whether the module of candidate was compiled from source, and only from its present content.
 func (c *Checker) matchesLineage(candidate *pb.SourceCandidate, source fs.FileInfo) (isSource bool) {
-	for _, record := range c.loadLineage(candidate) {
-		for name, digest := range record.Sources {
-			// The names of an action are relative.
-			if filepath.Base(name) != source.Name() || filepath.IsAbs(name) != (c.config.Workspace == "") {
-				continue
-			}
-			if info, err := os.Stat(filepath.Join(c.config.Workspace, name)); err != nil || !os.SameFile(info, source) {
-				continue
-			}
-			if digest == "" && source.ModTime().UnixNano() > record.TimeNs || digest != "" && digest != hex.EncodeToString(candidate.Digest) {
-				return false
-			}
-			isSource = true
+	for name, digest := range c.loadLineage(candidate) {
+		// The names of an action are relative.
+		if filepath.IsAbs(name) != (c.config.Workspace == "") {
+			continue
 		}
+		if info, err := os.Stat(filepath.Join(c.config.Workspace, name)); err != nil || !os.SameFile(info, source) {
+			continue
+		}
+		if digest != hex.EncodeToString(candidate.Digest) {
+			return false
+		}
+		isSource = true
 	}
 	return isSource
 }
