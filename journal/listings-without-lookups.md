@@ -66,6 +66,9 @@ Medians of 21 runs in ms, on three local nodes and four cores of a host with a l
 | `ls -fR` of 100 directories with 1,000 files | 85, 83, 87 | 161, 152, 233 |
 | `cat */*` of those | 166, 159, 191 | 257, 254, 247 |
 
+That version made an `lstat` in the upper layer for each listed name, and 200 listings of 3,000 names took 6.5, 6.9 and 6.9 s. Without it they take 1.2, 1.3 and 1.3 s, against 0.7, 0.7 and 0.6 s with the kernel's answers, at a load of 300.
+Under 300 pauses and a timer's signals, each of 1,200 such listings was complete, with both freezers.
+
 ## The tests
 
 `test/harness/filescripts` generates writes, globs, listings, renames and reads. Each script runs on a node and in a plain directory, first on a cold layer and then on warm ones.

@@ -13,4 +13,4 @@ The reply needs a ptrace stop, so a thread with another tracer gets the kernel's
 
 **Test** `TestListingShowsTheInodeNumbersOfStat`, cold and warm under three kinds of account, and `TestEdgeListsADirectoryUnderItsOwnTracer`.
 
-**Cost** [About 0.7 ms for each directory](../listings-without-lookups.md#inode-numbers-in-listings) on a loaded host.
+**Cost** A program that only lists directories takes [about twice as long](../listings-without-lookups.md#inode-numbers-in-listings).

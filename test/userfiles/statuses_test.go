@@ -112,8 +112,8 @@ func TestListingShowsTheInodeNumbersOfStat(t *testing.T) {
 		p := newProject(t, cluster, "lister", files{
 			"src/tree/input": "a", "src/tree/other": "b", "src/tree/directory/input": "c", "src/tree/link": "-> input", "src/entries.c": entrySource,
 			"build/changed": "d", "build/kept": "e", "build/directory/input": "f", "script": `set -e
-rm -rf new; mkdir new; echo >new/file; echo g >changed; echo >directory/new
-find ../src/tree -samefile ../src/tree/other; ../src/entries ../src/tree ../src/tree/directory . new directory; cat ../src/tree/input kept`,
+rm -rf new; mkdir -p first/inner; echo >first/file; echo >first/inner/file; ls -i first/inner >/dev/null; mv first new; echo g >changed; echo >directory/new
+find ../src/tree -samefile ../src/tree/other; ../src/entries ../src/tree ../src/tree/directory . new new/inner directory; cat ../src/tree/input kept`,
 		})
 		runOnHost(t, p.getPath("src"), "cc entries.c -o entries")
 		p.requireLocalResult("sh ../script")
