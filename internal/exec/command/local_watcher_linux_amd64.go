@@ -27,7 +27,7 @@ const maxFollowedCallCount = 100_000
 //   - A program that gains privileges is executed again without the tracer.
 //   - A program that has inspector.MentionsTracing, in its file, arguments or environment, stops at each system call. The target of
 //     its ptrace is lent to it, and a process whose status file it opens is released.
-//   - A process without breakpoints is released at its next signal once the command has exhausted its stopBudget.
+//   - A thread without breakpoints is released at its next signal once the command has exhausted its stopBudget.
 //
 // Only the tracer's thread uses it, except for isFollowed.
 type localWatcher struct {
@@ -111,9 +111,10 @@ func (w *localWatcher) handleStop(stop tracing.Stop) (isHeld bool) {
 	if w.crashes.HandleSignal(stop) || runWhileHeld(w.tracer, w.testGroup.findInterruptDelay(stop)) {
 		return true
 	}
-	// The exit of a child is a signal too, so this also releases a process that starts very many.
+	// The exit of a child is a signal too, so this also releases a thread that starts very many.
 	if w.stopBudget.isExhausted() && !w.tracer.IsFollowed(stop.TID) {
-		w.releaseProcess(stop.TID, stop.TID, "has had too many signals or children for the timeout of its command")
+		w.recordFailure(errors.New("the agent has stopped watching a thread that has had too many signals or children for the timeout of its command"))
+		w.tracer.ReleaseStoppedThread(stop.TID)
 	}
 	return false
 }

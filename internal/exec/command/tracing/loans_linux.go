@@ -10,12 +10,15 @@ import (
 // which is about to trace it. It takes the thread back when the borrower exits, as that of LeakSanitizer does before the report.
 
 // LendThread detaches tid at its next stop, and keeps borrowerTID in its present stop until then. If both are the same
-// thread, the loan is permanent. It may be called only from Watch.HandleEvent and Watch.HandleStop.
+// thread, the loan is permanent. It may be called only from Watch.HandleEvent.
 func (t *Tracer) LendThread(tid, borrowerTID int) {
 	if t.InterruptTracedThread(tid) {
 		t.detachingTIDs[tid], t.borrowers[tid] = true, borrowerTID
 	}
 }
+
+// ReleaseStoppedThread detaches tid at the end of its present stop, or of the transfer that this stop has interrupted. It may be called only from Watch.HandleStop.
+func (t *Tracer) ReleaseStoppedThread(tid int) { t.transferringTIDs[tid] = true }
 
 // LendThreads is LendThread for a borrower that waits elsewhere. It returns once the threads that isSelected accepts are detached.
 func (t *Tracer) LendThreads(borrowerTID int, isSelected func(tid int) bool) {
