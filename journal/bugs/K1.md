@@ -23,3 +23,5 @@ What is left: `TestSuccessorListsAThreadWhoseNodeAndBackupsAreSilent`, an expect
 **Closed.** Impossible. The two runs are those with and without a spawn that only silent nodes know. The safe side is a partial stop that names the node, which `docs/guarantees.md` states.
 
 **Checked by an independent model.** The argument holds as long as a spawn does not wait for Raft, which would be a real fix and not only one more copy: see [the limits of pools and stops](../undecidable-cases.md).
+
+**Test today.** `TestSuccessorListsAThreadWhoseNodeAndBackupsAreSilent` (internal/stop/epoch) is an expected failure again, since the bug is still a known issue. No further fix was built.

@@ -48,3 +48,5 @@ With 300 nodes on those cores, neither version reached its first storm in 130 s.
 The safe side is a partial stop that loses no hit, which `docs/guarantees.md` states. The limit of ten rounds after 60 ms is a choice, and that part stays open.
 
 **Closed.** Rounds that add hits have no limit but the budget. The rest is impossible, as an independent model has checked: see [the limits of pools and stops](../undecidable-cases.md).
+
+**Since then.** Storms that spawns, joins and small reads release: [indirect-storms-split](indirect-storms-split.md), which has what is left of those.
