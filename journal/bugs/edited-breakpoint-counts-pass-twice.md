@@ -18,4 +18,4 @@ The confirmation of an edit does not wait for those positions. If the node dies 
 **Test.** `TestEditedBreakpointSkipsEarlierPassesAfterACrash` (test/stops) and `TestResumedPassCompletesUnderItsEarlierBreakpoints`. The differential simulation compares edits without and with a crash or drain:
 of 8 seeds, 6 find the mutant `edit-repeats-pass`, and 6 `edit-logs-no-position`.
 
-**Cost.** One record for each such thread and change, in batches of 256 threads for each hold of the build's lock. New fields: `ExecutionPoint.last_breakpoint_id`, which older logs lack, and `EarlierBreakpointForm.is_logpoint`.
+**Cost.** One record for each such thread and change, in batches of 256 threads for each hold of the build's lock. With 100,000 waiting threads on four nodes of a loaded host, a new breakpoint was confirmed after 91 and 58 ms against 19 and 23, and a pause right afterwards took 470 and 507 ms against 291 and 442; it was partial in all four runs. New fields: `ExecutionPoint.last_breakpoint_id`, which older logs lack, and `EarlierBreakpointForm.is_logpoint`.

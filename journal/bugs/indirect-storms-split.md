@@ -22,7 +22,7 @@ A stop that ends with such wakeups pending names the limit `time`. The decision 
 **Result.** In 80 seeds, none of 480 storms split for spawns, joins or messages. With two joins, a storm splits if its rounds outlast the 60 ms, and names `time`: 4 of about 260 in one run of 48 seeds. A storm of sleepers alone still has no round.
 
 **Cost.** Such a stop took 31 to 37 ms instead of 11 to 14 in the simulation, and 55 to 65 ms with two joins, where it had taken several stops. If a thread that could hit has traffic and does not hit, a stop takes up to two rounds that add nothing;
-if it has joined threads whose own joins keep ending, up to ten within 60 ms. Separate machines were not measured.
+if it has joined threads whose own joins keep ending, up to ten within 60 ms. With such traffic, the median stop took 9.7 and 7.1 ms against 3.3 and 2.8, in alternating runs of four nodes on a loaded host. Beside loops of small reads it took 4.6 and 3.7 ms against 3.5 and 4.5. Separate machines were not measured.
 
 **Artifacts.** A tester also found that 40 threads which read 3 bytes before their hit took 24 stops for 10 storms, and 14 after `write_artifact`. A read, and the wait for a permit to write, ended the thread's turn.
 Both are now part of it, for up to eight reads of 64 KiB, and both programs take 10 stops: `TestStormAfterSmallArtifactsIsOneEpoch`. A stop waits for such a read by a thread that can hit, for at most its 115 ms.
