@@ -51,7 +51,8 @@ func readIgnoreFile(filePath string, origin ignoreFile) ([]ignoreRule, error) {
 	}
 	if origin.isAllstop {
 		if err := checkEncoding(string(content)); err != nil {
-			return nil, fmt.Errorf("%s: %w; save the file as UTF-8", filePath, err)
+			// The other rules still exclude the targets of their links.
+			return parseIgnoreFile(origin, string(content)), fmt.Errorf("%s: %w; save the file as UTF-8", filePath, err)
 		}
 	}
 	return parseIgnoreFile(origin, string(content)), nil
