@@ -45,7 +45,7 @@ That is the walk for links in the excluded tree. With a watch for each excluded 
 
 ## Temporary excluded files
 
-A file that one command creates, copies and removes [had no watch](bugs/copy-of-temporary-excluded-file.md). Only the last option was built.
+A file that one command creates, copies and removes [had no watch](bugs/copy-of-temporary-excluded-file.md). Only the last two options were built.
 
 | Option | Verdict |
 |---|---|
@@ -53,7 +53,8 @@ A file that one command creates, copies and removes [had no watch](bugs/copy-of-
 | `fanotify` on the file system | It needs `CAP_SYS_ADMIN`. |
 | Watch directories, and count each new one as a read | It is exact. But with a rule such as `*.pem`, one `mkdir` would taint a whole run of Make or of the tests, and the user's edits meanwhile. |
 | Count a new directory that has changed before its watch | Scheduling would decide whether an ordinary build is tainted. |
-| **Watch directories, and a new one as soon as its event arrives** | Chosen. It misses a file whose whole life precedes the watch of a new directory that stays. |
+| Count a new directory that is gone before its watch | The first version. With `*.pem`, a tester got a tainted build from 20 empty temporary directories in 7 of 7 runs, and from one rename in 2 of 7. |
+| **Watch directories, and a new one as soon as its event arrives** | Chosen. It misses a file whose whole life precedes the watch of a new directory. |
 
 Without a pool, with the rules `*.pem` and `node_modules/` and the tree above, on four cores of a host at load 70, in three alternating runs. No run had a period.
 

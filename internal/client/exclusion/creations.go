@@ -97,16 +97,13 @@ func (c *creationWatcher) handleNewEntry(w *walk, name string, isDirectory bool)
 	if isStatePath(name) || isNinjaLog(baseName) || strings.HasPrefix(baseName, stateDirectory+"-") || baseName == ".git" {
 		return
 	}
+	// A directory that is already gone does not count, or else scheduling would decide whether an ordinary temporary one taints a build.
+	isWatched := isDirectory && w.findScope(name).mayHaveExcludedEntries() && c.addWatch(name)
 	if w.FindReason(w.findScope(path.Dir(name)), name, isDirectory) != "" {
-		c.hasExcludedEntry = c.hasExcludedEntry || baseName != ignoreFileName
+		c.hasExcludedEntry = c.hasExcludedEntry || baseName != ignoreFileName && (!isWatched || hasChangedSinceBirth(name))
 		c.hasChangedExcludedTree = c.hasChangedExcludedTree || baseName == ignoreFileName || !filestamp.ReadStamp(name).IsRegular()
 	}
-	if !isDirectory || !w.findScope(name).mayHaveExcludedEntries() {
-		return
-	}
-	// A directory that is gone before it has a watch may have had any entry.
-	if !c.addWatch(name) {
-		c.hasExcludedEntry = true
+	if !isWatched {
 		return
 	}
 	entries, err := readDirectory(name)
@@ -114,6 +111,12 @@ func (c *creationWatcher) handleNewEntry(w *walk, name string, isDirectory bool)
 	for _, entry := range entries {
 		c.handleNewEntry(w, path.Join(name, entry.Name()), entry.IsDir())
 	}
+}
+
+// hasChangedSinceBirth is true if the file system does not record when name was created.
+func hasChangedSinceBirth(name string) bool {
+	birthNs := readBirthNs(name)
+	return birthNs == 0 || birthNs != filestamp.ReadStamp(name).ModifiedNs
 }
 
 // pollExcludedEntries reports whether an excluded entry may have been created since the last call. A missing watch or a lost event counts as one.

@@ -54,23 +54,36 @@ func (p *project) runUnwatchedCommand(script string) {
 	p.runScript(script)
 }
 
-func TestDirectoryThatIsRemovedBeforeItsWatchCountsAsAReadIfARuleCanMatch(t *testing.T) {
+func TestNewDirectoryCountsAsAReadOnlyWithExcludedContent(t *testing.T) {
 	t.Parallel()
-	for rules, isWithheld := range map[string]bool{"*.key": true, "/out/new/a.key": true, "/*/*/a.key": true, "/out/other/a.key": false, "/out/*.key": false} {
-		p := newProject(t, "echo '"+rules+"' >../.allstopignore")
-		if p.runUnwatchedCommand("mkdir new; " + copyTemporaryFile("new/a.key") + "; rmdir new"); isWithheld {
-			p.requireFiles("copy", "../public")
+	for script, isWithheld := range map[string]bool{
+		"mkdir new; rmdir new": false, "mkdir new; touch new/a; mv new stage": false, "mkdir cache": false,
+		"mkdir new; touch new/a.key; mv new stage": true, "mkdir cache; touch cache/a": true, "mkdir cache; touch cache/a; rm -r cache": true,
+		"mkdir cache; sleep 0.05; touch cache/a; rm cache/a": true,
+	} {
+		p := newProject(t, "echo cache/ >>../.allstopignore")
+		if readBirthNs(p.root) == 0 {
+			t.Skip("the file system records no birth times")
+		}
+		if p.runUnwatchedCommand(script + "; echo >output"); isWithheld {
+			p.requireFiles("output", "../public")
 		} else {
-			p.requireFiles("", "copy")
+			p.requireFiles("", "output")
 		}
 	}
 }
 
-func TestExcludedFileThatIsRemovedBeforeItsDirectoryHasAWatchTaintsItsCopy(t *testing.T) {
-	t.Parallel()
-	p := newProject(t, "")
-	p.runUnwatchedCommand("mkdir new; " + copyTemporaryFile("new/a.key"))
-	knownbug.ExpectFailure(t, "copy-of-temporary-excluded-file", true, p.tracker.taints.isWithheld(p.tracker.newWalk(), p.root+"/out/copy"))
+func TestTemporaryExcludedFileInADirectoryWithoutAWatchTaintsItsCopy(t *testing.T) {
+	for name, script := range map[string]string{
+		"new": "mkdir new; " + copyTemporaryFile("new/a.key"), "removed": "mkdir new; " + copyTemporaryFile("new/a.key") + "; rmdir new", "git": copyTemporaryFile("../.git/a.key"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newProject(t, "mkdir ../.git")
+			p.runUnwatchedCommand(script)
+			knownbug.ExpectFailure(t, "copy-of-temporary-excluded-file", true, p.tracker.taints.isWithheld(p.tracker.newWalk(), p.root+"/out/copy"))
+		})
+	}
 }
 
 func TestLinkOrRuleThatIsCreatedInAnExcludedDirectoryExcludesItsTarget(t *testing.T) {
