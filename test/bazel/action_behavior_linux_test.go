@@ -180,6 +180,7 @@ func TestActionWithAPropertyRenamesAnInputDirectory(t *testing.T) {
 		clusters = append(clusters, harness.StartPool(t, nil, slices.Repeat([][]string{{"--label", "os=linux"}}, 3)).Client, harness.StartUnprivilegedCluster(t))
 	}
 	const script = `set -e; echo new >tree/new; rm tree/data/100; modified=$(stat -c %y tree/data)
+(cd tree/data; ! mv ../data ../absent/data 2>/dev/null; cat 102 >/dev/null)
 perl -e 'rename q(tree), q(moved) or die $!; rename q(moved/data), q(data) or die $!'
 test ! -e tree; test "$modified" = "$(stat -c %y data)"; stat -c %a data; echo more >>data/101; echo >data/new; ls data | wc -l; cat moved/new moved/input; mv data/101 out`
 	for _, cluster := range clusters {

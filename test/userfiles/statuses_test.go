@@ -155,3 +155,10 @@ func TestProcessThatIsNotDumpableSeesOneIdentityOfAFile(t *testing.T) {
 		require.Equal(t, "11", o.output)
 	})
 }
+
+func TestParentOfARemovedWorkingDirectoryHasTheFilesOfTheClient(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, startCluster(t), "alice", files{"build/input": "text\n", "build/log": "old\n", "script": `set -e
+mkdir -p outer/inner; cd outer/inner; rm -r ../../outer; cat ./../../input; echo new >>../../log; cat ../../log`})
+	p.requireLocalResult("sh ../script")
+}

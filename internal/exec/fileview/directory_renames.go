@@ -7,16 +7,19 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
 	"allstop/internal/base/filestamp"
+	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/intercept"
 )
 
 // An overlay without privileges cannot rename a directory of its lower layer. An action that cannot move to its client therefore gets an
-// equal directory in the upper layer first. A descriptor or working directory in the old one is left in a removed directory.
+// equal directory in the upper layer first. It still gets EXDEV if a descriptor or working directory would stay behind in the old one.
 
 // prepareDirectoryRename precedes a call of thread tid with effect on e, which may be nil.
 func (s *Session) prepareDirectoryRename(tid int, e *entry, effect intercept.Effect) error {
@@ -25,7 +28,7 @@ func (s *Session) prepareDirectoryRename(tid int, e *entry, effect intercept.Eff
 		!s.isActionPath(e) || !s.getActionOptions().HasNoFallback {
 		return nil
 	}
-	if !filestamp.ReadStamp(getSandboxPath(tid, e.path)).IsDirectory() {
+	if !filestamp.ReadStamp(getSandboxPath(tid, e.path)).IsDirectory() || isInUse(tid, e.path) {
 		return nil
 	}
 	if err := s.useDescendants(tid, e); err != nil {
@@ -35,6 +38,17 @@ func (s *Session) prepareDirectoryRename(tid int, e *entry, effect intercept.Eff
 		return fmt.Errorf("it renames the directory %s, which the node cannot copy: %w", e.path, err)
 	}
 	return nil
+}
+
+// isInUse reports whether a process in the sandbox of thread tid has its working directory, or a descriptor, at or below directory.
+func isInUse(tid int, directory string) bool {
+	processPattern := getSandboxPath(tid, "/proc") + "/[0-9]*"
+	workingDirectories, _ := filepath.Glob(processPattern + "/cwd") // The pattern is valid.
+	descriptors, _ := filepath.Glob(processPattern + "/fd/*")
+	return slices.ContainsFunc(append(workingDirectories, descriptors...), func(link string) bool {
+		target, err := os.Readlink(link)
+		return err == nil && filetree.IsWithin(target, directory)
+	})
 }
 
 // useDescendants materializes all that is below directory, which has been listed.

@@ -231,7 +231,24 @@ func (s *Server) getAbsolutePath(tid int, directory int32, name string) (string,
 		return s.commonWorkingDirectory + "/" + name, nil
 	}
 	parent, err := s.memory.readDirectoryPath(tid, directory)
+	if strings.HasSuffix(parent, " (deleted)") {
+		parent, name = leaveRemovedDirectory(parent, name)
+	}
 	return parent + "/" + name, err
+}
+
+// leaveRemovedDirectory applies the leading ".." components of name to directory, as the kernel does although that path no longer exists.
+func leaveRemovedDirectory(directory, name string) (ancestor, remainingName string) {
+	for name != "" {
+		component, rest, _ := strings.Cut(name, "/")
+		if component == ".." {
+			directory = directory[:max(strings.LastIndexByte(directory, '/'), 0)]
+		} else if component != "." && component != "" {
+			break
+		}
+		name = rest
+	}
+	return directory, name
 }
 
 // familySize is the size of the first field of a struct sockaddr.
