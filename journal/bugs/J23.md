@@ -11,7 +11,9 @@ Ids: J23. Tier 1. Status: partly fixed (not the cases below)
 **Fix.** GCC marks the start of each copy. All statements of a macro have the same marks, and so have the repetitions of a loop's head, so a site at each mark would repeat hits. The locator therefore walks the function's instructions backwards from a mark.
 That gets a site if every path to it comes from an earlier line of the same call, and no path leads from it to another site of the line without such a statement.
 
-With logpoints on 2,269 lines of GoogleTest's `gtest.cc`, of which 484 ran, this changed four counts at `-O2`. Each rose from 0 to that of the program without optimization.
+A tester of the first version found five lines, of about 230 whose counts had changed, with more hits than passes. The mark of an inlined helper outside its own code had passed for an earlier line, and a first site can be at a join that the copy reaches through later lines. A line before the function now separates nothing, and the first site must meet the rule too.
+
+With that first version and logpoints on 2,269 lines of GoogleTest's `gtest.cc`, of which 484 ran, this changed four counts at `-O2`. Each rose from 0 to that of the program without optimization.
 
 **Still open.** A copy has no site in code of Clang, which marks no statements; directly after a case label of a jump table or a landing pad; or as the first statement of a `do` loop. Nor can one exist where the optimizer has merged two lines.
 A process that the command traces itself passes all breakpoints, since a thread has one tracer; the console says so.

@@ -46,7 +46,9 @@ func (u *unitIndex) newCopySearch(m *module, function *scope) *copySearch {
 func (s *copySearch) listEarlierMarks(row dwarf.LineEntry) (addresses []uint64, isSeparate bool) {
 	call, isVisited := s.unit.findScope(row).getFunction(), map[uint64]bool{}
 	ownRows := s.rowsByAddress[row.Address]
-	isSeparate = true
+	// The mark of an inlined callee can lie outside the code of that call, so only its line tells that it is no statement of call.
+	firstLine := s.unit.getFirstLine(call, row.File)
+	isSeparate = firstLine > 0
 	for queue := []uint64{row.Address}; len(queue) > 0; queue, ownRows = queue[1:], nil {
 		address, rows, hasOtherStatement := queue[0], s.rowsByAddress[queue[0]], false
 		if index := slices.Index(ownRows, row); index >= 0 {
@@ -55,7 +57,7 @@ func (s *copySearch) listEarlierMarks(row dwarf.LineEntry) (addresses []uint64, 
 		for _, earlier := range slices.Backward(rows) {
 			if earlier.File == row.File && earlier.Line == row.Line {
 				addresses = append(addresses, address)
-			} else if hasOtherStatement = earlier.File == row.File && s.unit.findScope(earlier).getFunction() == call; hasOtherStatement {
+			} else if hasOtherStatement = earlier.File == row.File && earlier.Line >= firstLine && s.unit.findScope(earlier).getFunction() == call; hasOtherStatement {
 				isSeparate = isSeparate && earlier.Line < row.Line
 				break
 			}
@@ -89,8 +91,9 @@ func (s *copySearch) isCopy(row dwarf.LineEntry, siteRows []dwarf.LineEntry) boo
 		return false
 	}
 	return !slices.ContainsFunc(siteRows, func(other dwarf.LineEntry) bool {
-		addresses, _ := s.listEarlierMarks(other)
-		return slices.Contains(addresses, row.Address)
+		// The mark of a condition's empty branch can be at the join, which the other branch reaches through later lines.
+		addresses, isSeparate := s.listEarlierMarks(other)
+		return !isSeparate || slices.Contains(addresses, row.Address)
 	})
 }
 
