@@ -18,7 +18,7 @@ With that first version and logpoints on 2,269 lines of GoogleTest's `gtest.cc`,
 **Still open.** A copy has no site in code of Clang, which marks no statements; directly after a case label of a jump table or a landing pad; or as the first statement of a `do` loop. Nor can one exist where the optimizer has merged two lines.
 A process that the command traces itself passes all breakpoints, since a thread has one tracer; the console says so.
 
-**Test.** `TestLineHitsOnceInEachCopyOfItsStatement` (internal/exec/breakpoints). Where `TestHitsAndValuesInOptimizedCodeEqualThoseOfGDB` has more hits than GDB, it requires all of GDB's, and as many as the program has without optimization.
+**Test.** `TestLineHitsOnceInEachCopyOfItsStatement` and `TestMarkOfAnInlinedHelperRepeatsNoHit` (internal/exec/breakpoints). The join showed only in zlib's `enough.c`, and has no test. Where `TestHitsAndValuesInOptimizedCodeEqualThoseOfGDB` has more hits than GDB, it requires all of GDB's, and as many as the program has without optimization.
 `TestLineHitsInEachCopyOfClang` is expected to fail.
 
 **Cost.** A function with such a mark is decoded once for each breakpoint in it.

@@ -128,6 +128,11 @@ func TestLineOfAnOptimizedLambdaBelongsToIt(t *testing.T) {
 	require.Equal(t, []int{1, 2}, []int{len(hits[0][0].Native.Frames), len(hits[1][0].Native.Frames)})
 }
 
+func TestMarkOfAnInlinedHelperRepeatsNoHit(t *testing.T) {
+	t.Parallel()
+	assert.Len(t, listLoggedMessages(t, compileProgram(t, "gcc -g -O1 helpers.c"), "helpers.c", "macro", "pass"), 1)
+}
+
 // GCC gives each branch its own copy of the statements after them.
 func TestLineHitsOnceInEachCopyOfItsStatement(t *testing.T) {
 	t.Parallel()
