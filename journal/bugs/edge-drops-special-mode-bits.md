@@ -10,6 +10,6 @@ Ids: edge-drops-special-mode-bits. Tier 1. Status: fixed, except that an edge do
 
 **Fix** An edge runs on the client if it uses or replaces a file with such a bit, or leaves a file or directory with one. The cache is checked likewise. The bits of an existing directory move no edge, because a project of a group has the setgid bit on all; the client keeps them when it installs changes.
 
-**Test** `TestEdgeThatMeetsSpecialModeBitsRunsOnTheClient`.
+**Test** `TestEdgeThatMeetsSpecialModeBitsRunsOnTheClient`. `TestEdgeSeesTheStickyBitOfADirectory` is an expected failure.
 
 **Cost** One more walk of the files that an edge has written. An edge or action that only looks up such a program, as `command -v sudo` does, leaves the pool.

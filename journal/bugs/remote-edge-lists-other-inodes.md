@@ -11,6 +11,6 @@ Ids: remote-edge-lists-other-inodes. Tier 1. Status: fixed, except in a process 
 **Fix** The agent answers `getdents64`, as for a test. An entry that the command has looked up gets the number of its status. Any other must not be looked up, and gets a number that is reserved for its path until its first status.
 The reply needs a ptrace stop, so a thread with another tracer gets the kernel's numbers.
 
-**Test** `TestListingShowsTheInodeNumbersOfStat`, cold and warm under three kinds of account, and `TestEdgeListsADirectoryUnderItsOwnTracer`.
+**Test** `TestListingShowsTheInodeNumbersOfStat`, cold and warm under three kinds of account, and `TestEdgeListsADirectoryUnderItsOwnTracer`. `TestListingUnderATracerOfTheEdgeShowsTheInodeNumbersOfStat` is an expected failure.
 
 **Cost** A program that only lists directories takes [about twice as long](../listings-without-lookups.md#inode-numbers-in-listings).

@@ -21,6 +21,7 @@ import (
 	"allstop/internal/build/reapi/reapitest"
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
+	"allstop/test/harness/knownbug"
 )
 
 var linuxPlatform = &repb.Platform{Properties: []*repb.Platform_Property{{Name: "os", Value: "linux"}}}
@@ -195,4 +196,13 @@ test ! -e tree; test "$modified" = "$(stat -c %y data)"; stat -c %a data; echo m
 			require.Len(t, result.OutputDirectories, 1)
 		}
 	}
+}
+
+func TestActionWithAPropertyRenamesItsWorkingDirectory(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "perl")
+	c, _ := startEndpoint(t, harness.BorrowCluster(t))
+	command := reapitest.NewScript("cd data; perl -e 'rename q(../data), q(../moved) or print $!'")
+	result := c.RequireResult(c.UploadAction(&repb.Action{Platform: linuxPlatform}, command, uploadInputs(c))).Result
+	knownbug.ExpectFailure(t, "action-renames-input-directory", "", c.ReadContent(result.StdoutDigest))
 }

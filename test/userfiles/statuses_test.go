@@ -159,6 +159,7 @@ func TestProcessThatIsNotDumpableSeesOneIdentityOfAFile(t *testing.T) {
 func TestParentOfARemovedWorkingDirectoryHasTheFilesOfTheClient(t *testing.T) {
 	t.Parallel()
 	p := newProject(t, startCluster(t), "alice", files{"build/input": "text\n", "build/log": "old\n", "script": `set -e
-mkdir -p outer/inner; cd outer/inner; rm -r ../../outer; cat ./../../input; echo new >>../../log; cat ../../log`})
+(mkdir removed; cd removed; rmdir ../removed; cat ./../input; echo new >>../log; cat ../log)
+mkdir -p outer/inner; cd outer/inner; rm -r ../../outer; cat ../../input`})
 	p.requireLocalResult("sh ../script")
 }
