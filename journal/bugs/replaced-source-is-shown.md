@@ -11,6 +11,8 @@ Ids: replaced-source-is-shown. Tier 1. Status: fixed
 **Fix.** Make's records have the digests of the sources, as Bazel's do. For Ninja, whose logs have only times, the status change time counts too, except for a generated file, which can be installed after its readers have run.
 A node resolves links before it asks, so under Ninja a link that now leads to another old input of the same program is still not noticed.
 
-**Test.** `TestNativeFrameHasOnlyTheSourceThatMakeHasCompiled` (test/makepool) and `TestSourceThatAnOlderFileHasReplacedIsNotShown` (test/native).
+The same tester showed a header's new text for a stale object with a suffix such as `.po`, or from the output of `cc -S`. Such an input had counted as a source. Objects are now recognized by their content too, and `.s`, `.i` and `.ii` files need a record, so a program with a hand-written `.s` file has no text.
+
+**Test.** `TestSourceOfAnActionIsItsCompiledAndUnwithheldContent` (internal/build/sourcecheck), `TestNativeFrameHasOnlyTheSourceThatMakeHasCompiled` (test/makepool) and `TestSourceThatAnOlderFileHasReplacedIsNotShown` (test/native).
 
 **Cost.** `allstop make` hashes each source of the project once if it is compiled with `-g`. Under Ninja, a source loses its text after `chmod` or a new hard link, until it is compiled again.

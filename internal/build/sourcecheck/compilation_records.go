@@ -112,7 +112,7 @@ func recordOutputs(outputs, inputs []string, addSource func(path string, record 
 	}
 	record := &compilationRecord{Sources: map[string]string{}}
 	for _, path := range inputs {
-		if !isObjectName(path) {
+		if !isObjectFile(path) {
 			if err := addSource(path, record); err != nil {
 				return err
 			}

@@ -16,7 +16,21 @@ import (
 
 // isObjectName reports whether a compiler or linker that reads the file at path may take over its debug information.
 func isObjectName(path string) bool {
-	return slices.Contains([]string{".o", ".obj", ".os", ".lo", ".a", ".rlib", ".bc", ".gch", ".pch", ".pcm", ".gcm"}, filepath.Ext(path))
+	return slices.Contains([]string{".o", ".obj", ".os", ".lo", ".a", ".rlib", ".bc", ".gch", ".pch", ".pcm", ".gcm", ".s", ".i", ".ii"}, filepath.Ext(path))
+}
+
+// isObjectFile also recognizes an object or an archive with another name. It opens no file with a usual name of a source.
+func isObjectFile(path string) bool {
+	if slices.Contains([]string{".h", ".hh", ".hpp", ".c", ".cc", ".cpp"}, filepath.Ext(path)) || isObjectName(path) {
+		return isObjectName(path)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return false // A link can lead nowhere.
+	}
+	defer file.Close()
+	object, err := elf.NewFile(file)
+	return err == nil && object.Type == elf.ET_REL || readMagic(file) == archiveMagic
 }
 
 // inspectELF reports whether content is an ELF file, and whether it then has debug information.
