@@ -13,7 +13,13 @@ import (
 
 func TestExitOfAStaticProgramIsAReportOnlyIfUBSanCausesIt(t *testing.T) {
 	t.Parallel()
-	program, f := compileProgram(t, "gcc -static -fsanitize=undefined -fno-sanitize-recover plain_failure.c"), newFixture(t, command.FreezerSignal)
+	for _, linkage := range []string{"-static", "-static-pie", "-static-libubsan"} {
+		t.Run(linkage, func(t *testing.T) { checkExitReports(t, linkage) })
+	}
+}
+
+func checkExitReports(t *testing.T, linkage string) {
+	program, f := compileProgram(t, "gcc "+linkage+" -fsanitize=undefined -fno-sanitize-recover plain_failure.c"), newFixture(t, command.FreezerSignal)
 	for isReport, argv := range map[bool][]string{false: {program}, true: {program, "overflow"}} {
 		started, err := f.group.NewCommand()
 		require.NoError(t, err)

@@ -27,7 +27,9 @@ const (
 var mentionedStrings = map[string]Mentions{
 	"ptrace": MentionsTracing, "TracerPid": MentionsTracing, "asan.so": MentionsTracing, "lsan.so": MentionsTracing, "libclang_rt.asan": MentionsTracing,
 	"__sanitizer_report_error_summary": mentionsSanitizer, "\xff Go buildinf:": mentionsGo,
-	"__tsan_init": mentionsRecovery, "libtsan.so": mentionsRecovery, "__ubsan_handle_": mentionsRecovery, "libubsan.so": mentionsRecovery,
+	// GCC's static runtimes export no symbol, but load this format.
+	"SUMMARY: %s: %s": mentionsSanitizer,
+	"__tsan_init":     mentionsRecovery, "libtsan.so": mentionsRecovery, "__ubsan_handle_": mentionsRecovery, "libubsan.so": mentionsRecovery,
 }
 
 // FindMentions returns the topics of text.
