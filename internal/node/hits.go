@@ -7,6 +7,7 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/language/interpreter"
+	"allstop/internal/stop/epoch"
 	"allstop/internal/store/eventlog"
 )
 
@@ -100,11 +101,12 @@ func (h *shardHost) hasUncommittedHit() bool {
 	return h.isRunning && !h.shard.IsCommitted(h.lastHitIndex)
 }
 
-// MustAwaitHitCommits implements gate.Host. If the backups are in contact with the controllers, the fault may be this node's,
-// and its shard about to be recovered without the hit.
+// MustAwaitHitCommits implements gate.Host. If the backups answer the controllers and not this node, the fault may be this node's,
+// and its shard about to be recovered without the hit. Backups that are receiving a backlog before the hit show no such fault.
 func (b *build) MustAwaitHitCommits() bool {
 	return slices.ContainsFunc(b.shards.hosts, func(host *shardHost) bool {
-		return host.hasUncommittedHit() && b.hasLiveWriteQuorum(host.log) && (host.previousLog == nil || b.hasLiveWriteQuorum(host.previousLog))
+		return host.hasUncommittedHit() && !host.writer.HasAdvancedWithin(epoch.ReportTimeout) &&
+			b.hasLiveWriteQuorum(host.log) && (host.previousLog == nil || b.hasLiveWriteQuorum(host.previousLog))
 	})
 }
 

@@ -21,6 +21,7 @@ type logWriter interface {
 	ScheduleFlush()
 	ExpediteFlush()
 	GetBacklogSize() int
+	HasAdvancedWithin(duration time.Duration) bool
 	ShouldCompact() bool
 	CompactLog(image []byte)
 	Close()

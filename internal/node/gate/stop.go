@@ -202,7 +202,7 @@ func (g *Gate) AdvanceStop() {
 	case !isStopped && now.Before(deadline):
 		g.setTimer(deadline)
 	case g.config.Host.MustAwaitHitCommits():
-		// Only failed backups end this wait, since they must not hide the hit until they are replaced.
+		// This wait has no deadline. Failed backups end it, since they must not hide the hit until they are replaced, and so does a long transfer.
 		g.config.Host.ExpediteCommits()
 		g.setTimer(now.Add(backupPollInterval))
 	case !isStopped && report.hasBeenSent:

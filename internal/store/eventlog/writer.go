@@ -146,6 +146,13 @@ func (w *Writer) GetBacklogSize() int {
 	return int(w.machine.getEndOffset() - w.machine.commitOffset)
 }
 
+// HasAdvancedWithin reports whether a write quorum has acknowledged further bytes during the last duration.
+func (w *Writer) HasAdvancedWithin(duration time.Duration) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.machine.hasAdvancedAfter(w.service.getTime() - duration)
+}
+
 // ShouldCompact reports whether the entries since the last image exceed both its size and 1 MiB.
 // Compacting then bounds the size of the copies, and the writer's memory while a backup is dead.
 func (w *Writer) ShouldCompact() bool {

@@ -58,7 +58,9 @@ type writerMachine struct {
 	hedgeFloor   time.Duration
 	commitOffset uint64
 	commitIndex  uint64
-	entryEnds    []uint64 // The end offsets of the entries after commitIndex.
+	// commitTime is when commitOffset last rose, which may be inside an entry.
+	commitTime time.Duration
+	entryEnds  []uint64 // The end offsets of the entries after commitIndex.
 
 	image        *pb.EventLogImage // The newest; its number is 0 if there is none.
 	imageContent []byte            // Nil once every backup has it.
@@ -189,8 +191,15 @@ func (m *writerMachine) handleAcknowledgement(now time.Duration, from ids.Node, 
 	if state.HasGap {
 		r.entries.rewindAfterGap()
 	}
-	m.advanceCommit()
+	previousOffset := m.commitOffset
+	if m.advanceCommit(); m.commitOffset > previousOffset {
+		m.commitTime = now
+	}
 	m.trimBuffer()
+}
+
+func (m *writerMachine) hasAdvancedAfter(startTime time.Duration) bool {
+	return m.commitOffset > 0 && m.commitTime > startTime
 }
 
 // advanceCommit commits what a write quorum has acknowledged, and makes that quorum the primaries.
