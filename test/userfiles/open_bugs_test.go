@@ -3,9 +3,11 @@
 package userfiles_test
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"allstop/test/harness"
 	"allstop/test/harness/knownbug"
@@ -27,4 +29,26 @@ func TestListingUnderATracerOfTheEdgeShowsTheInodeNumbersOfStat(t *testing.T) {
 	o := p.runScript("strace -o /dev/null SRC/entries SRC/tree")
 	require.Contains(t, o.output, "3 3\n", o.FallbackReason)
 	knownbug.ExpectFailure(t, "remote-edge-lists-other-inodes", "3 3\n", o.output)
+}
+
+func TestEdgeClearsTheStickyBitOfADirectory(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, startCluster(t), "alice", files{"src/shared/input": ""})
+	runOnHost(t, p.directory, "chmod 1755 src/shared")
+	o := p.runScript("chmod -t SRC/shared")
+	require.True(t, o.exitCode == 0 || o.FallbackReason != "", o.output)
+	knownbug.ExpectFailure(t, "edge-drops-special-mode-bits", true, o.FallbackReason != "" || len(o.Changes) > 0)
+}
+
+func TestLockOfTheClientIsVisibleThroughANewName(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "flock")
+	p := newProject(t, startCluster(t), "alice", files{"src/unused": "", "build/lock": ""})
+	file, err := os.Open(p.getPath("build/lock"))
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, unix.Flock(int(file.Fd()), unix.LOCK_EX))
+	p.writeFiles(files{"script": "mv lock renamed; flock -n renamed true; code=$?; mv renamed lock; exit $code"})
+	o := p.runScript("sh ../script")
+	knownbug.ExpectFailure(t, "V10", true, o.exitCode != 0 || o.FallbackReason != "")
 }
