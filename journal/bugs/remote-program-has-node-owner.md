@@ -14,4 +14,4 @@ Ids: remote-program-has-node-owner. Tier 1. Status: fixed, except in `allstop sh
 
 **Test** `TestEdgeHasTheIDsOfItsClient`, under three kinds of account.
 
-**Cost** An agent of root now needs user namespaces for these programs, as for tests and actions. Without them they run on the client, with the reason "no space left on device". Users with different ids no longer share the results of `--remote` programs; those were already tied to the project's path. The start of a command shows no difference in [the measurements](../listings-without-lookups.md#inode-numbers-in-listings).
+**Cost** An agent of root now needs user namespaces for these programs, as for tests and actions. Without them they run on the client, with the reason "no space left on device". With `--command-user root` it needs `CAP_SETFCAP` too, which the systemd unit does not grant. Users with different ids no longer share the results of `--remote` programs; those were already tied to the project's path. The start of a command shows no difference in [the measurements](../listings-without-lookups.md#inode-numbers-in-listings).

@@ -52,3 +52,11 @@ func TestLockOfTheClientIsVisibleThroughANewName(t *testing.T) {
 	o := p.runScript("sh ../script")
 	knownbug.ExpectFailure(t, "V10", true, o.exitCode != 0 || o.FallbackReason != "")
 }
+
+// An action with a platform property fails for the reason for which this edge leaves the pool.
+func TestEdgeReplacesAnInputFileWithADirectory(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, startCluster(t), "alice", files{"src/unused": "", "build/input": ""})
+	o := p.runScript("rm input && mkdir input && echo text >input/new")
+	knownbug.ExpectFailure(t, "action-replaces-file-with-directory", "", o.FallbackReason)
+}
