@@ -17,12 +17,15 @@ func TestThreadsThatWaitDuringAStopMoveToTheFirstFreeSlot(t *testing.T) {
 	t.Parallel()
 	var nodeFlags [][]string
 	for index := range 3 {
-		nodeFlags = append(nodeFlags, []string{"--label", fmt.Sprint("index=", index)})
+		nodeFlags = append(nodeFlags, []string{"--label", fmt.Sprint("index=", index), "--label", "role=worker"})
 	}
+	nodeFlags = append(nodeFlags, []string{"--label", "role=observer"})
 	pool, directory := harness.StartPool(t, nil, nodeFlags), harness.CreateSearchableDirectory(t)
 	build := pool.Client.SubmitProgram(`
 def hold_slot():
-    run_command(["sh", "-c", 'until [ -e "$0/$1" ]; do sleep 0.05; done', get_param("directory"), get_node().name], cpus = 2)
+    run_command(["sh", "-c", 'touch "$0/held-$1"; until [ -e "$0/$1" ]; do sleep 0.05; done', get_param("directory"), get_node().name], cpus = 2)
+def wait_for_holders():
+    run_command(["sh", "-c", 'until [ $(ls "$0" | wc -l) = 3 ]; do sleep 0.05; done', get_param("directory")])
 def work(index):
     # The threads are placed in turn, so all that run a command are on one node.
     if index == 0:
@@ -35,8 +38,8 @@ def work(index):
 def main():
     for index in ["0", "1", "2"]:
         spawn_thread(hold_slot, labels = {"index": index})
-    sleep_ms(1000)
-    threads = [spawn_thread(work, index, name = "work-%d" % index) for index in range(30)]
+    join_thread(spawn_thread(wait_for_holders, labels = {"role": "observer"}))
+    threads = [spawn_thread(work, index, name = "work-%d" % index, labels = {"role": "worker"}) for index in range(30)]
     print("spawned")
     for thread in threads[1:]:
         join_thread(thread)
