@@ -2,13 +2,16 @@ package artifact
 
 import (
 	"bytes"
+	"errors"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
+	"allstop/test/harness/knownbug"
 )
 
 func TestBuildAboveItsLimitGetsNoMoreOfANearlyFullDisk(t *testing.T) {
@@ -43,4 +46,22 @@ func TestBuildAboveItsLimitGetsNoMoreOfANearlyFullDisk(t *testing.T) {
 	hasExcessCommands.Store(false)
 	holder.SetSpaceCheck(func(int64, bool) bool { return true })
 	holder.putContent([]byte("own"))
+}
+
+// Each build stays within its own limit, and the copies of the earlier ones are synced.
+func TestSuccessiveBuildsLeaveRoomOnANearlyFullDisk(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	holder := c.nodes[0]
+	holder.SetSpaceCheck(hasOnlyReserve)
+	holder.SetBuildLimit(1<<20, 100, func() bool { return false })
+	isRefused := false
+	for build := ids.Build(testBuild); build < testBuild+8 && !isRefused; build++ {
+		ref, err := holder.PutContent(build, bytes.NewReader(bytes.Repeat([]byte{byte(build)}, 2<<20)), false)
+		if isRefused = errors.Is(err, syscall.ENOSPC); !isRefused {
+			require.NoError(t, err)
+			require.NoError(t, holder.SyncArtifact(c.ctx, build, ref))
+		}
+	}
+	knownbug.ExpectFailure(t, "J39", true, isRefused)
 }
