@@ -83,11 +83,18 @@ func (s *copySearch) isPadding(address uint64) bool {
 	return s.flow.instructions[address].operation == x86asm.NOP && s.rowsByAddress[address] == nil
 }
 
+// sharesJoin reports whether several paths lead to the address of row, and another line has a mark there. The label can then
+// lie between the two marks, so that only one of the paths passes row.
+func (s *copySearch) sharesJoin(row dwarf.LineEntry) bool {
+	return len(s.flow.instructions[row.Address].predecessors) > 1 &&
+		slices.ContainsFunc(s.rowsByAddress[row.Address], func(other dwarf.LineEntry) bool { return other.File != row.File || other.Line != row.Line })
+}
+
 // isCopy reports whether no pass of the line of row reaches both row and one of siteRows, which have sites in the same function.
 func (s *copySearch) isCopy(row dwarf.LineEntry, siteRows []dwarf.LineEntry) bool {
 	// A loop within the line can lead from the mark to itself.
 	addresses, isSeparate := s.listEarlierMarks(row)
-	if !isSeparate || slices.ContainsFunc(addresses, func(address uint64) bool { return address != row.Address }) {
+	if !isSeparate || s.sharesJoin(row) || slices.ContainsFunc(addresses, func(address uint64) bool { return address != row.Address }) {
 		return false
 	}
 	return !slices.ContainsFunc(siteRows, func(other dwarf.LineEntry) bool {

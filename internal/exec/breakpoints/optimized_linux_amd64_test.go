@@ -66,7 +66,8 @@ func compareValues(t *testing.T, program string, g *programGenerator) {
 		}
 		// GDB stops only in the first copy of a statement. With further hits, each pass of the program without optimization must have one.
 		if len(values) > len(expected[index]) && isSubsequence(expected[index], values) {
-			assert.Len(t, values, countPasses(t, g, breakpoints[index]), "%s in\n%s", locations[index], numberLines(g.lines))
+			passes := listUnoptimizedMessages(t, g, breakpoints[index])
+			assert.True(t, slices.EqualFunc(passes, values, hasEqualKnownFields), "%s has %q, expected %q, in\n%s", locations[index], values, passes, numberLines(g.lines))
 			continue
 		}
 		assert.Equal(t, expected[index], values, "%s in\n%s", locations[index], numberLines(g.lines))
@@ -83,11 +84,16 @@ func isSubsequence(part, whole []string) bool {
 	return len(part) == 0
 }
 
-// countPasses returns the number of hits of logpoint in the program of g without optimization.
-func countPasses(t *testing.T, g *programGenerator, logpoint *pb.Breakpoint) int {
+// hasEqualKnownFields compares two messages, except for the fields of actual that are "?".
+func hasEqualKnownFields(expected, actual string) bool {
+	return slices.EqualFunc(strings.Fields(expected), strings.Fields(actual), func(expected, actual string) bool { return actual == expected || actual == "?" })
+}
+
+// listUnoptimizedMessages returns the messages of logpoint in the program of g without optimization.
+func listUnoptimizedMessages(t *testing.T, g *programGenerator, logpoint *pb.Breakpoint) []string {
 	path := filepath.Join(t.TempDir(), "generated.cc")
 	require.NoError(t, os.WriteFile(path, []byte(strings.Join(g.lines, "\n")+"\n"), 0o644))
-	return len(newFixture(t, command.FreezerSignal).collectHits([]string{compileProgram(t, "g++ -g "+path)}, logpoint)[0])
+	return listMessages(newFixture(t, command.FreezerSignal).collectHits([]string{compileProgram(t, "g++ -g "+path)}, logpoint)[0], 0)
 }
 
 // listMessages returns the message of logpoint breakpointID in each of hits.
@@ -126,6 +132,14 @@ func TestLineOfAnOptimizedLambdaBelongsToIt(t *testing.T) {
 	hits := newFixture(t, command.FreezerSignal).collectHits([]string{compileProgram(t, "g++ -g -O1 lambdas.cc")}, separate, inlined)
 	require.Equal(t, [][]string{{"5"}, {"2"}}, [][]string{listMessages(hits[0], 0), listMessages(hits[1], 1)})
 	require.Equal(t, []int{1, 2}, []int{len(hits[0][0].Native.Frames), len(hits[1][0].Native.Frames)})
+}
+
+// The last copy of the unrolled statement has no instruction, so its mark is at the head of the next loop.
+func TestCopyAtTheHeadOfTheNextLoopRepeatsNoHit(t *testing.T) {
+	t.Parallel()
+	hitCount := len(listLoggedMessages(t, compileProgram(t, "g++ -g -Os adjacent_loops.cc"), "adjacent_loops.cc", "five passes", "pass"))
+	assert.Positive(t, hitCount)
+	assert.LessOrEqual(t, hitCount, 5)
 }
 
 func TestMarkOfAnInlinedHelperRepeatsNoHit(t *testing.T) {
