@@ -8,6 +8,6 @@ Ids: rust-test-needs-new-compiler. Tier 3. Status: fixed
 
 **Cause.** Its program used `std::hint::black_box`, which is stable since 1.66. CI has a newer compiler first on its `PATH`.
 
-**Fix.** The program takes the addresses of its statics, without which 1.63 discards them. It is compiled as one unit, since 1.63 gives each module its own, and the test reads a sibling module's static by a relative path. The assertions are unchanged.
+**Fix.** The program takes the addresses of its statics, without which 1.63 discards them. rustc 1.63 also gives each module its own unit, and a static of a module without functions is then an explicit error, by any path. That limit remains, so the test compiles one unit with a rustc before 1.66. The assertions are unchanged.
 
 **Test.** That test, with rustc 1.63 and with the newer one.

@@ -92,5 +92,7 @@ func TestHitOnANodeThatCannotReachItsBackupsIsShownOnce(t *testing.T) {
 }
 
 func TestHitBesideFailedBackupsIsShownOnce(t *testing.T) {
-	knownbug.AllowFailure(t, "uncommitted-hit-repeats", []int{5, 6}, listHitsBesideCut(t, true))
+	lines := listHitsBesideCut(t, true)
+	require.Contains(t, [][]int{{5, 6}, {5, 5, 6}}, lines)
+	knownbug.AllowFailure(t, "uncommitted-hit-repeats", []int{5, 6}, lines)
 }

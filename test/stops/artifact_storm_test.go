@@ -3,6 +3,8 @@ package stops_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
 )
@@ -26,11 +28,16 @@ def main():
         deadline_ms = get_time_ms() + 500
         [send_message(worker, deadline_ms) for worker in workers]
 `, nil)
+	wholeCount := 0
 	for hitCount := 0; hitCount < stormCount*threadCount; s.ResumeBuild(1) {
 		stopped := s.RequireStop()
 		if hitCount%threadCount == 0 && stopped.HitCount < threadCount {
 			harness.RequireSplitCause(s.Context, t, s.Client, stopped, false)
 		}
+		if stopped.HitCount == threadCount {
+			wholeCount++
+		}
 		hitCount += stopped.HitCount
 	}
+	require.Greater(t, wholeCount, stormCount/2)
 }

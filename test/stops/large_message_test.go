@@ -59,5 +59,6 @@ func checkPausesBesideDecoding(t *testing.T, source string) {
 		}
 		cluster.RunAllstop("resume", build).RequireSuccess(t)
 	}
+	require.Less(t, partialCount, 8)
 	knownbug.AllowFailure(t, "K35", 0, partialCount)
 }

@@ -60,3 +60,11 @@ func TestEdgeReplacesAnInputFileWithADirectory(t *testing.T) {
 	o := p.runScript("rm input && mkdir input && echo text >input/new")
 	knownbug.ExpectFailure(t, "action-replaces-file-with-directory", "", o.FallbackReason)
 }
+
+func TestParentOfARemovedDirectoryIsReachedThroughProc(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, startCluster(t), "alice", files{"src/unused": "", "build/input": "text\n"})
+	o := p.runScript("mkdir removed && cd removed && rmdir ../removed && echo ready && cat /proc/self/cwd/../input")
+	require.Contains(t, o.output, "ready\n", o.FallbackReason)
+	knownbug.ExpectFailure(t, "parent-of-removed-directory", "ready\ntext\n", o.output)
+}

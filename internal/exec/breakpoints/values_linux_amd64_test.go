@@ -1,6 +1,8 @@
 package breakpoints_test
 
 import (
+	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -90,7 +92,12 @@ func TestUsingDeclarationInATemplateHidesALocalVariable(t *testing.T) {
 
 func TestNamesInRustStayWithinTheirModule(t *testing.T) {
 	t.Parallel()
-	program := compileProgram(t, "rustc -g -C codegen-units=1 names.rs")
+	compiler := "rustc -g"
+	// An old rustc gives each module its own unit, and the statics of one without functions cannot be read.
+	if version, _ := exec.Command("rustc", "--version").Output(); regexp.MustCompile(`^rustc 1\.([0-5]\d|6[0-5])\.`).Match(version) {
+		compiler += " -C codegen-units=1"
+	}
+	program := compileProgram(t, compiler+" names.rs")
 	assert.Regexp(t, `^80 200 <error: no variable LIMIT is visible here.*> <error: no variable SIZE is visible here; the program has ::names::disk::SIZE>$`,
 		listLoggedMessages(t, program, "names.rs", "module", "{PORT} {disk::LIMIT} {LIMIT} {SIZE}")[0])
 	assert.Regexp(t, `^70 (9|<error: level may mean .*)$`, listLoggedMessages(t, program, "names.rs", "guard", "{DEPTH} {level}")[0])
