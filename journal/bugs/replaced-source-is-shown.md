@@ -16,3 +16,5 @@ The same tester showed a header's new text for a stale object with a suffix such
 **Test.** `TestSourceOfAnActionIsItsCompiledAndUnwithheldContent` (internal/build/sourcecheck), `TestNativeFrameHasOnlyTheSourceThatMakeHasCompiled` (test/makepool) and `TestSourceThatAnOlderFileHasReplacedIsNotShown` (test/native).
 
 **Cost.** `allstop make` hashes each source of the project once if it is compiled with `-g`. Under Ninja, a source loses its text after `chmod` or a new hard link, until it is compiled again.
+
+A tester found the cost of that rule: one hand-written `.s` file has no record either, so its whole program has no source text. The manual says so.

@@ -15,3 +15,4 @@ Closing the gate of a node without shards would have missed the member that is l
 **Test.** `TestShardStartsOnlyAfterADirectiveThatFollowsItsAssignment` (internal/node) and `TestMemberGetsADirectiveAfterTheAssignmentOfAShard` (internal/stop/epoch). The tester's four scripts, which had failed on real processes in every run, pass.
 
 **Cost.** One more directive when a member gets a further shard. After a failover, a recovered shard starts only once the new coordinator has ended its probe, which can take 1 s. Neither was timed.
+A stop during which a member gets a new shard now names the limit `recovery`: 13 of 48 stops in a tester's program that uses new labels, against 1 of 48 before.
