@@ -67,6 +67,12 @@ func (w waitingThread) isStale() bool {
 	return t.job != w.job || w.job.GetCommand() != nil || t.isInterrupted() || t.build.stepper == t
 }
 
+// shouldMove reports whether the thread can move, and has a reason to: isNodeFull, or the handover of its shard.
+func (w waitingThread) shouldMove(isNodeFull bool) bool {
+	t := w.thread
+	return (isNodeFull || t.host.handover != nil) && t.host.shard.CanMove(t.image)
+}
+
 func (b *balancer) resendStatus() {
 	b.isKnownBusy = false
 	b.scheduleStatus()
@@ -79,8 +85,8 @@ func (b *balancer) sendStatus() {
 	// No status follows a resume, at which the frozen commands take their slots back.
 	isFull := !b.isRunning() || b.commands.GetAvailableSlots() == 0
 	for _, waiting := range b.waiting {
-		if t := waiting.thread; (isFull || t.host.handover != nil) && t.host.shard.CanMove(t.image) {
-			status.MovableCounts[uint32(t.host.id)]++
+		if waiting.shouldMove(isFull) {
+			status.MovableCounts[uint32(waiting.thread.host.id)]++
 			status.MaxPriority = max(status.MaxPriority, waiting.job.Request.View.GetPriority())
 		}
 	}
@@ -131,8 +137,10 @@ func (b *balancer) handleArrival() { b.reserved.removeReservation(false) }
 
 // moveThread returns false if no thread can move now.
 func (b *balancer) moveThread(order *pb.MoveOrder) bool {
+	// The order may result from a status during a stop, which also counts the threads that get a slot here at the resume.
+	isFull := b.commands.GetAvailableSlots() == 0
 	for _, waiting := range b.waiting {
-		if t := waiting.thread; t.host.id == ids.Shard(order.FromShard) && !waiting.isStale() && t.mayRun() && t.host.shard.CanMove(t.image) {
+		if t := waiting.thread; t.host.id == ids.Shard(order.FromShard) && !waiting.isStale() && t.mayRun() && waiting.shouldMove(isFull) {
 			t.move = order
 			t.wakeIfRunnable()
 			return true
