@@ -1,6 +1,6 @@
 # K1: a partial stop omitted a thread after a failover
 
-Ids: K1. Tier 1. Status: impossible. Earlier: partly fixed (a thread is missing while neither its node nor its backups have answered, and the stop says so)
+Ids: K1. Tier 1. Status: open (a partial stop just after a failover can omit a thread while neither its node nor its backups have answered)
 
 **Found by** the project's own journal.
 

@@ -1,6 +1,6 @@
 # K14: a DAP stack had native frames or not, by the timing of requests
 
-Ids: K14. Tier 1. Status: fixed; impossible beyond 32 MiB of messages. Earlier: partly fixed (the value of a message that only a failed node has is unavailable until the recovery)
+Ids: K14. Tier 1. Status: partly fixed (pending messages beyond 32 MiB lose their values if a node fails during the stop)
 
 **Found by** the project's own notes on native stacks.
 

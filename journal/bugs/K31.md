@@ -1,6 +1,6 @@
 # K31: a storm splits if a node stalls, or if a tree wakes it
 
-Ids: K31. Tier 1. Status: fixed; impossible beside a silent node. Earlier: partly fixed (a node that is silent for 230 ms still misses the stop, which is then partial)
+Ids: K31. Tier 1. Status: partly fixed (a storm takes several epochs beside a silent node, or if its wakeups outlast the stop's budget)
 
 **Found by** the project's own journal. CI then refused a submission for `TestStorms/message`: 5 storms took 8 epochs.
 

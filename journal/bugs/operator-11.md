@@ -1,5 +1,5 @@
 # operator-11: disks had no pool identity
-Ids: operator-11, operator-2, operator-7. Tier 1. Status: fixed; impossible in one migration. Earlier: partly fixed (a directory without traces that is exchanged before its first upgraded start has nothing to check)
+Ids: operator-11, operator-2, operator-7. Tier 1. Status: partly fixed (`cluster up` adopts another pool's node directory from before 814fc310)
 
 **Found by** an independent model that tested the operator's tools.
 

@@ -1,5 +1,5 @@
 # operator-21: the first controller split a grown pool with an old disk
-Ids: operator-21. Tier 1. Status: fixed; impossible without any contact. Earlier: partly fixed (while no other controller and no running node can reach it, it serves its old state)
+Ids: operator-21. Tier 1. Status: partly fixed (at a first contact, a controller with its disk from a pool of one is believed)
 
 **Found by** an independent model that tested the operator's tools.
 

@@ -1,5 +1,5 @@
 # operator-22: clients accepted a revoked controller
-Ids: operator-22. Tier 1. Status: fixed; impossible at a first contact. Earlier: partly fixed (a client or new node that has only the address of the revoked controller cannot know)
+Ids: operator-22. Tier 1. Status: partly fixed (at a first contact, a revoked controller is believed)
 
 **Found by** an independent model that tested the operator's tools.
 
