@@ -58,3 +58,7 @@ The coordinator held a node's report for a log line, whose [entries had overtake
 
 **Checks that tolerate a stall.** The tests of a large message and of a pipeline no longer pass with a partial stop. The first fails unless it has seen a stall itself, and the second beyond three; otherwise they are expected failures of this bug.
 A storm that splits for `time` before 115 ms is an expected failure of K31, and still fails if it is earlier than the reported delay explains.
+
+**A full run at a load average of about 350** failed two tests. `TestDeadlockAmong300Commands` probably showed [a regression](move-from-a-node-with-free-slots.md), which is fixed.
+In `TestEvidenceOfFailures` with the signal freezer, a timed-out process was still alive when its build had ended. That was not reproduced. A node waits only a limited time for a killed process, which may explain it.
+In a new clone on two cores that other clusters shared, `TestStalledNodeJoinsTheStorm` and `TestStormWithoutAMarkerIsOneEpoch` failed, and the simulation exceeded Go's timeout of ten minutes.
