@@ -17,7 +17,9 @@ A second test found 14 hits for 5 passes: the last copy of an unrolled statement
 
 With that first version and logpoints on 2,269 lines of GoogleTest's `gtest.cc`, of which 484 ran, this changed four counts at `-O2`. Each rose from 0 to that of the program without optimization.
 
-**Still open.** A copy has no site at such a join; in code of Clang, which marks no statements; directly after a case label of a jump table or a landing pad; or as the first statement of a `do` loop. Nor can one exist where the optimizer has merged two lines.
+**Still open.** A third test had too many hits on three lines of eight generated programs, such as 3 for 2 passes, which the first copy alone had not. The cause was not traced; `TestCopiedConditionHitsOnceForEachPass` is expected to fail. The fix stays, because several hundred counts of those programs had been too low without it.
+
+A copy has no site at such a join; in code of Clang, which marks no statements; directly after a case label of a jump table or a landing pad; or as the first statement of a `do` loop. Nor can one exist where the optimizer has merged two lines.
 A process that the command traces itself passes all breakpoints, since a thread has one tracer; the console says so.
 
 **Test.** `TestLineHitsOnceInEachCopyOfItsStatement`, `TestCopyAtTheHeadOfTheNextLoopRepeatsNoHit` and `TestMarkOfAnInlinedHelperRepeatsNoHit` (internal/exec/breakpoints). The join showed only in zlib's `enough.c`, and has no test. Where `TestHitsAndValuesInOptimizedCodeEqualThoseOfGDB` has more hits than GDB, it requires all of GDB's, and the passes and values of the program without optimization.

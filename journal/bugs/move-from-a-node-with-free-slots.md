@@ -1,6 +1,6 @@
 # Threads leave a node with free slots after a resume, and then wait for good
 
-Ids: none; a regression from the fix of [placement-1](placement-1.md), never released. Tier 2. Status: fixed
+Ids: none; a regression from the fix of [placement-1](placement-1.md), never released. Tier 2. Status: partly fixed (two suspected cases remain)
 
 **Found by** `TestDeadlockAmong300Commands` on an overloaded host: 12 of its 300 commands did not start in 170 s. That run was not traced, so this is its probable cause.
 

@@ -1,6 +1,6 @@
 # rust-test-needs-new-compiler: `go test ./...` fails with Debian 12's rustc
 
-Ids: rust-test-needs-new-compiler. Tier 3. Status: fixed
+Ids: rust-test-needs-new-compiler. Tier 3. Status: partly fixed (the test passes; a limit with rustc 1.63 remains)
 
 **Found by** running the README's commands in a new clone as a user other than root.
 

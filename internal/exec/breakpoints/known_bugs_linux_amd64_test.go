@@ -33,3 +33,12 @@ func TestEntryValueBelowAnIndirectCallIsAvailable(t *testing.T) {
 	require.Regexp(t, "^(7|<error: depth is optimized out here>)$", messages[0])
 	knownbug.AllowFailure(t, "J52", "7", messages[0])
 }
+
+func TestCopiedConditionHitsOnceForEachPass(t *testing.T) {
+	t.Parallel()
+	countHits := func(compiler string) int {
+		return len(listLoggedMessages(t, compileProgram(t, compiler+" nested_branches.c"), "nested_branches.c", "two passes", "pass"))
+	}
+	require.Equal(t, 2, countHits("gcc -g"))
+	knownbug.AllowFailure(t, "J23", 2, countHits("gcc -g -O2"))
+}
