@@ -67,6 +67,18 @@ status=$(stat --format=%z ../src/tree); sleep 0.05; cat ../src/tree/input
 	require.Equal(t, "text", o.output)
 }
 
+// On the disk, every system call of the script stops at its entry and its exit.
+func TestEdgeOnTheDiskListsADirectory(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "fallocate")
+	p := newProject(t, startCluster(t), "lister", files{"src/tree/first": "", "src/tree/second": "", "script": `
+for index in $(seq 600); do [ $(stat -f -c %b .) -gt 1000000000 ] || break; [ $index -gt 9 ] || fallocate -l 256M $(mktemp); sleep 0.1; done
+[ $(stat -f -c %b .) -lt 1000000000 ] && timeout -s KILL 60 ls ../src/tree`})
+	o := p.runScript("sh ../script")
+	require.Empty(t, o.FallbackReason)
+	require.Equal(t, "first\nsecond\n", o.output)
+}
+
 // A program that counts subdirectories by links must not take the directory for a leaf.
 func TestLinkCountOfADirectoryIsStableAndHidesNoSubdirectory(t *testing.T) {
 	t.Parallel()

@@ -118,6 +118,10 @@ func (w *watcher) handleStop(stop tracing.Stop) (isHeld bool) {
 	}
 	switch event := stop.GetEvent(); {
 	case stop.IsSystemCall():
+		// The stop at the exit of a call replaces that of the PTRACE_INTERRUPT for its reply.
+		if w.server.HasPendingReply(stop.TID) {
+			w.server.UndoInterruption(stop.TID, func() bool { return false })
+		}
 	case event == unix.PTRACE_EVENT_SECCOMP:
 		report := w.server.PrepareStoppedCall(stop.TID)
 		go func() {

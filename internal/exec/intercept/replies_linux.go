@@ -68,6 +68,18 @@ func (p *pendingReplies) takeReply(c *call) *reply {
 	return answer
 }
 
+// HasPendingReply reports whether the agent has performed a call of tid, whose result UndoInterruption has yet to deliver.
+func (s *Server) HasPendingReply(tid int) bool {
+	s.pendingReplies.mutex.Lock()
+	defer s.pendingReplies.mutex.Unlock()
+	for key := range s.pendingReplies.replies {
+		if key.tid == tid {
+			return true
+		}
+	}
+	return false
+}
+
 // handleCall reports c. It returns nil if the kernel must perform c.
 func (s *Server) handleCall(c call) (*reply, error) {
 	s.mutex.Lock()
