@@ -1,6 +1,6 @@
 # time-macro-cached-with-inline-zone: `TZ=:` in a command lets `__TIME__` come from the cache
 
-Ids: time-macro-cached-with-inline-zone. Tier 1. Status: fixed
+Ids: time-macro-cached-with-inline-zone. Tier 1. Status: partly fixed (not if a script sets `TZ` without that text)
 
 **Found by** a tester of 6d2c6a85.
 
@@ -10,6 +10,8 @@ Ids: time-macro-cached-with-inline-zone. Tier 1. Status: fixed
 
 **Fix** It is also made if the command line has `TZ=`, or a text file that a `--remote` program or an action has read.
 
-**Test** Two cases in the test of time zones in `test/userfiles/cache_test.go`.
+**Open** A second test found that `: ${TZ:=:}; export TZ` and Perl's `$ENV{TZ}` escape that search. Reading the environment of each `execve` would cover them, and was not tried.
+
+**Test** Two cases in the test of time zones in `test/userfiles/cache_test.go`. `TestScriptThatComputesItsTimeZoneIsNotCached` is an expected failure.
 
 **Cost** The inputs of such a program are searched for one more text.

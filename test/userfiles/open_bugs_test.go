@@ -68,3 +68,10 @@ func TestParentOfARemovedDirectoryIsReachedThroughProc(t *testing.T) {
 	require.Contains(t, o.output, "ready\n", o.FallbackReason)
 	knownbug.ExpectFailure(t, "parent-of-removed-directory", "ready\ntext\n", o.output)
 }
+
+func TestScriptThatComputesItsTimeZoneIsNotCached(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, startCluster(t), "alice", files{"src/date.c": "char *text = __DATE__;\n", "src/script": ": ${TZ:=:}; export TZ; cat ../src/date.c"})
+	require.Contains(t, p.runScript("sh SRC/script").output, "__DATE__")
+	knownbug.ExpectFailure(t, "time-macro-cached-with-inline-zone", false, p.runScript("sh SRC/script").isCached)
+}
