@@ -15,6 +15,6 @@ The same tester showed a header's new text for a stale object with a suffix such
 
 **Test.** `TestSourceOfAnActionIsItsCompiledAndUnwithheldContent` (internal/build/sourcecheck), `TestNativeFrameHasOnlyTheSourceThatMakeHasCompiled` (test/makepool) and `TestSourceThatAnOlderFileHasReplacedIsNotShown` (test/native).
 
-**Cost.** `allstop make` hashes each source of the project once if it is compiled with `-g`. Under Ninja, a source loses its text after `chmod` or a new hard link, until it is compiled again.
+**Cost.** `allstop make` hashes each source of the project once if it is compiled with `-g`. Under Ninja, a source loses its text after `chmod` or a new hard link, until it is compiled again. So does one that was unpacked within milliseconds of a build by Ninja 1.11. Two tests that had set a source's modification time back therefore wait 5 s before that build; their assertions are unchanged.
 
 A tester found the cost of that rule: one hand-written `.s` file has no record either, so its whole program has no source text. The manual says so.
