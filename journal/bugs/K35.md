@@ -62,3 +62,7 @@ A storm that splits for `time` before 115 ms is an expected failure of K31, and 
 **A full run at a load average of about 350** failed two tests. `TestDeadlockAmong300Commands` probably showed [a regression](move-from-a-node-with-free-slots.md), which is fixed.
 In `TestEvidenceOfFailures` with the signal freezer, a timed-out process was still alive when its build had ended. That was not reproduced. A node waits only a limited time for a killed process, which may explain it.
 In a new clone on two cores that other clusters shared, `TestStalledNodeJoinsTheStorm` and `TestStormWithoutAMarkerIsOneEpoch` failed, and the simulation exceeded Go's timeout of ten minutes.
+
+**Two full runs that overlapped,** at a load average of about 150, each failed one test. Neither is fixed.
+`TestSlowLinkCarriesAnUploadAndADownload` saw no notice about its download, which had succeeded. By reading, the notice needs a probe that is answered during the transfer, and probes wait behind it.
+With the race detector, the AddressSanitizer program of `TestStopsAndYieldsShortenNoTransfer` had not ended after two minutes of freezes by the signal freezer. That was not examined, so a hang is not ruled out.
