@@ -48,7 +48,7 @@ Only root may examine `/proc/PID/map_files`, so another agent estimates from the
 
 - Some space is still not counted: a deleted file that only a socket, an `io_uring` or one thread's private descriptor table holds, and a directory that an unprivileged agent may not read. The node then reports a full disk, and its threads move if they can.
 - A command that fills the disk and deletes its files again between two checks, 10 ms apart, is not noticed. A neighbor is then repeated once if its output has the English text of `ENOSPC`, and otherwise fails.
-- Artifacts have no quota. A build that syncs them without end fills the pool's disks until they expire.
+- Artifacts have [a limit of the same kind](bugs/J39.md), which several builds in a row can circumvent.
 
 ## The rules as they are today
 

@@ -17,7 +17,7 @@ and that a thread was shown with a hit at a line that it had not reached.
 
 The identity of a hit is its thread and the id under which it was first logged. One function writes every hit of Starlark, also those of steps and of failures without a position. One function merges repetitions into a published stop.
 
-The wait ends with the report's deadline of 170 ms. A hit is thus repeated only if a write quorum of the backups is silent for that long, and the node dies before they answer.
+The wait first ended with the report's deadline of 170 ms, which [repeated the hit of an isolated node](bugs/uncommitted-hit-repeats.md). It now ends there only if the backups have failed.
 
 ## The differential check
 

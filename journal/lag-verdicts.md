@@ -39,3 +39,15 @@ It does gain 10 ms of the median where [three nodes stall and no other does](slo
 | An optional handover | Chosen. Commands start as before, until a moment at which the shard runs none. It is abandoned when the lag ends. |
 
 The cost is that a shard whose commands always overlap stays. It gets no new threads, and those that wait for a slot can move.
+
+## The load of a recovery
+
+A later run still had [21 verdicts after the loss of a zone](bugs/recovery-counts-as-lag.md), from the second rule. The rejected options were not built.
+
+| Option | Verdict |
+|---|---|
+| The coordinator reports no missed stop while its build recovers | Rejected. The load comes from all builds, and the first build to finish would blame the node for the others. |
+| The controllers declare the pool overloaded while any shard recovers | Rejected. That arrives a heartbeat late, and in a large pool whose spot nodes come and go, it would excuse every node most of the time. |
+| Each node discards what it measures during its own work for a recovery | Chosen. It needs no message. After the loss of a zone nearly every log gets a new backup, so nearly every node has such work. |
+
+A node that is only a backup of the affected logs is not excused.

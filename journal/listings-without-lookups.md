@@ -48,6 +48,27 @@ Medians in ms from the request to the verified result, on three local nodes and 
 | The same as an arbitrary program | 66.4, 72.7, 57.9 | 77.5, 71.0, 68.1 |
 | 5,000 calls of `stat` in Perl, 7 times | 97, 101, 91 | 328, 277, 271 |
 
+## Inode numbers in listings
+
+The choice above left `d_ino` [different from `st_ino`](bugs/remote-edge-lists-other-inodes.md) for directories and for unfetched files. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Show the layer's number in `stat` | A placeholder's number ends with it, and a directory's changes with the first write below it. |
+| The client's numbers, as for a test | A round trip for each directory and status, and a move to the client for each case that it cannot describe. |
+| **Answer `getdents64`, and reserve a number for each path that has not been looked up** | Chosen. |
+
+Medians of 21 runs in ms, on three local nodes and four cores of a host with a load of 150, alternating. "After" also has the client's ids and the intercepted locks.
+
+| Script | Before | After |
+|---|---|---|
+| `true` | 8.8, 10.6, 12.4 | 12.3, 11.5, 11.6 |
+| `ls -fR` of 100 directories with 1,000 files | 85, 83, 87 | 161, 152, 233 |
+| `cat */*` of those | 166, 159, 191 | 257, 254, 247 |
+
+That version made an `lstat` in the upper layer for each listed name, and 200 listings of 3,000 names took 6.5, 6.9 and 6.9 s. Without it they take 1.2, 1.3 and 1.3 s, against 0.7, 0.7 and 0.6 s with the kernel's answers, at a load of 300.
+Under 300 pauses and a timer's signals, each of 1,200 such listings was complete, with both freezers.
+
 ## The tests
 
 `test/harness/filescripts` generates writes, globs, listings, renames and reads. Each script runs on a node and in a plain directory, first on a cold layer and then on warm ones.

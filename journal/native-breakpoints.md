@@ -123,6 +123,21 @@ e8326789, with the same code for a false condition, took 99, 87 and 95 µs betwe
 In a profile of a false condition, at 80 µs, system calls are 82% of the tracer's time, and the wait for the next trap 42%. The expression itself is 6%.
 Three calls that read or write the registers again could go, for an estimated 5 µs. That is less than the difference between two runs, and needs a cache that every path of a stop must keep right, so it was not built.
 
+## The cost of the fixes after e8326789
+
+These are three alternating runs of e8326789 and 0a31c0f0, on four virtual cores of a host with a load average of 130 to 200.
+
+| Figure | e8326789 | 0a31c0f0 |
+|---|---|---|
+| A false condition (`go test -bench False`) | 97, 96, 93 µs | 120, 109, 79 µs |
+| GDB 13 in the same runs | 427, 397, 335 µs | 436, 417, 298 µs |
+| What a breakpoint adds to a local process (`-bench Command`) | 5.3, 4.5, 5.2 ms | 7.3, 4.8, 4.5 ms |
+| To a process on a node, in one test (`bench/breakpoint-cost`) | 3.3, 3.0, 2.8 ms | 3.2, 3.3, 4.5 ms |
+| The same, as a test | 2.7, -1.1, 0.1 ms | 3.4, 4.5, 5.5 ms |
+
+A false condition still costs under a third of GDB's. The runs differ by more than the versions in the first four rows. In the last, all three runs are higher, but its negative figure shows its noise, and the tests themselves took 18 to 21 ms against 24 to 26.
+The limits of 100 µs and 5 ms were each exceeded in some runs, which an idle host would have to settle.
+
 ## Open
 
 - A program cannot gain privileges while a tracer without them follows it.

@@ -30,7 +30,7 @@ I first assumed that a declaration is a child of its block. The generator showed
 
 Three gaps remain, and GDB shares them:
 
-- GCC 12 [omits some declarations in templates](bugs/omitted-declarations.md), so the name means the outer variable. Nothing in the debug information shows that they were there.
+- GCC 12 [omits some declarations in templates](bugs/omitted-declarations.md). Nothing in the debug information shows that they were there, so a name that passes a template is an error. A hidden local variable or data member is still read.
 - A variable of a namespace counts before its declaration, since the order of headers is unknown.
 - In one optimized clone of a template, GCC located a variable in a stack slot that it wrote later. The generator's locals are `volatile` for that reason, and another test compares optimized values with GDB's.
 

@@ -53,3 +53,15 @@ In the terminal, a threaded Rust program and a forking one from Clang without PI
 | Under Make, a crash in a recipe neither stopped the debugger nor left a core file | Fixed: Make is a console command, but has a tracer anyway | `TestCrashInARecipeStopsTheDebuggerAndLeavesACoreFile` |
 | Under Make and Bazel, frames have no source text, so an editor does not open the line | Kept: no record shows which text was compiled | |
 | Rust's `Vec` and `String` show their fields | Kept: plain GDB does not load the printers of `rust-gdb` | |
+
+## Real suites with logpoints
+
+`TestRealSuiteWithLogpoints` ran each suite once without a debugger, and five times with 97 or 98 other logpoints on evenly spaced statements of the library. That is near what fits in the 64 KiB of a session's breakpoints.
+Each prints the last name of its line, and is removed after 1,000 messages. Both projects came from GCC 12, and ran on three nodes of a busy host.
+
+| Project | Tests that passed, in each run | Logpoints that wrote | Messages; with an error |
+|---|---|---|---|
+| GoogleTest 4d92401b, Debug | 45 of 45 | 312 of 489 | 101,525; 42,999 |
+| fmt d16dc664, `-O2 -g` | 23 of 23 | 135 of 490 | 32,781; 23,072 |
+
+The names were chosen by a pattern, so many are functions, types or objects, which a logpoint refuses. The errors and values were not examined.

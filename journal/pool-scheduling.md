@@ -23,7 +23,7 @@ So 200 machines are bound by CPU time, and 600 by one compilation. Nothing on th
 ## Design
 
 - **Free slots travel in heartbeats.** A build used to see only the slots that its own commands freed. There is still no central queue: each coordinator moves its own waiting threads to the slots that it sees,
-  and reserves them until the threads arrive. Two builds can choose the same slot, and the loser then waits there or moves again.
+  and reserves them until the threads arrive. Two builds could choose the same slot, and the loser then waited there, so [its node now confirms it first](#confirming-a-slot).
 - **A build grows beyond 300 nodes** while its commands wait and other nodes have free slots. Message-heavy builds do not wait for slots, so their stops keep their size.
 - **A thread moves to its inputs** if one node has produced most of them and has a free slot.
 - **Shares are estimated on each node alone.** A build spreads evenly, so its use of one node times its number of nodes is its use of the pool. The user with the smallest estimate gets the next slot.
@@ -102,3 +102,20 @@ The best of four random nodes was simpler, but can be a heavily loaded one.
 ## Left open
 
 - The burst of 40 attaches at a cold start takes up to 1.3 s. Not sending the same breakpoints twice (da10ea3) did not change that. [cold-attach](cold-attach.md) has a trace.
+
+## Confirming a slot
+
+**Problem.** Threads [waited for minutes beside idle nodes](bugs/placement-1.md). A thread moves only once, and the coordinator ordered that move from a count of free slots that could be wrong in three ways:
+a stop had lent the slots, its own earlier threads were still on their way when the next status or a timeout ended their reservations, or other coordinators saw the same slot.
+
+| Option | Verdict |
+|---|---|
+| Let a thread move again | Rejected by reading. Forwarding, watches, the table of threads and the merging of reports all assume one hop. |
+| A status from each node at the resume | [Tried earlier](large-builds.md). It races with the status of the waiting threads' node, and costs a frame for each node and stop. |
+| Count arrivals in the coordinator, and subtract the build's frozen slots | Rejected. It does nothing against other coordinators. |
+| The slot's node reserves it, and only then is the thread ordered to move | Chosen. One node decides about each slot, so a wrong count costs a refusal instead of a thread's only move. |
+
+Three nodes with one occupied slot each, and ten waiting threads on one of them, which also prints. After five stops of 1 s, nine of the ten had moved behind the other nodes' commands, and now none has.
+My first attempt showed no move, because without the printing thread the last status of their node was from the stop, and had no waiting threads. That was a second bug.
+
+**Cost.** A move takes one more round trip between the coordinator and a node, and up to 2 ms for the status that has the answer. That was not measured on separate machines. A move to a command's inputs still uses the coordinator's count.

@@ -35,3 +35,13 @@ Outputs take 1.5 times the disk space of two copies until their build ends. The 
 
 `membershiptest` draws pools with zones, spot nodes, impairments and drains, and lists the failures that the manual tolerates without asking the product's rule.
 The planner must keep every log readable after each of them in 1,500 pools, and real stores must keep a copy in 12 pools, also after a drain.
+
+## A log without an owner
+
+While all nodes with its labels are down, a log has one holder fewer, and [did not survive what `nodes` reported](bugs/ownerless-log-fails-with-two-nodes.md).
+
+| Option | Verdict |
+|---|---|
+| Four backups with the usual quorums | Rejected by reasoning. With four nodes in service the copying node must be its own backup, and every zone and the spot nodes may have only two of the four. |
+| Three backups that all confirm the copy, and a read quorum of one | Chosen. No thread waits for such a log, so the larger write quorum costs nothing. One backup outside each failure domain suffices. |
+| Choosing those backups as for an owner, for each possible copying node | Built first. That ranking avoids the domains of the owner, which keeps no copy here, and failed the sixth generated pool. |

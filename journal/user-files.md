@@ -75,7 +75,7 @@ A timer slack of 1 ms for Go's monitor thread saved the agents about 3 of 29 ms 
 
 | On these files | Behaviour |
 |---|---|
-| Permissions | The command owns every file. The owner can always read a file and write to a directory. There are no setuid, setgid or sticky bits. Only a [test](../docs/tests.md#where-a-test-runs) sees the real owners and bits. |
+| Permissions | The command owns every file. The owner can always read a file and write to a directory. There are no setuid, setgid or sticky bits, so an edge that uses a file with one, or sets one, runs on your machine. Only a [test](../docs/tests.md#where-a-test-runs) sees the real owners and bits. |
 | Your own permissions | An edge or test runs on your machine if it changes, or asks to write to, what you do not own or may not write; if it uses a program that either you or its owner cannot execute; or if it writes into a directory with a default ACL. |
 | Renaming a directory that the command did not create | Fails with `EXDEV`, as in a container. `mv` then copies it. A test runs on your machine instead. |
 | Hard links | Become separate files. |

@@ -61,12 +61,12 @@ A log of under 100 records took 0.3 s, and one of over 8,000 took 0.6. A write t
 The rest of the tail began late: 19 nodes were called saturated between 3.6 and 4.9 s, which caused 635 handovers and 2,700 changes of backups, and such a change restarts a recovery.
 Lagging nodes therefore now keep their shards and backups while a build recovers (`TestLagMovesNothingUntilARecoveryHasEnded`). That change was not measured by itself.
 
-One live node was called isolated, and lost shards, because its three probe targets were all in the zone, and the partition reached it seconds before it reached the controllers. That is open.
+One live node was called isolated, and lost shards, because its three probe targets were all in the zone, and the partition reached it seconds before it reached the controllers. That has [since been fixed](bugs/zone-loss-isolates-live-node.md).
 
 ## With the leader, on slower machines
 
 One run of 62b20c7a on [a third set of machines](stops-at-full-size.md) cut off the zone with two controllers and the leader, 19 s into the builds. The next complete stop came after 9.3 s at the median, and 10.5 at most. All 32 builds were right, and no session had an error.
-21 verdicts of `lag` followed within 20 s, 19 of them between 3 and 8 s. So a recovery still gets its nodes blamed, although nothing moves off them until it has ended. I did not divide this run into phases.
+21 verdicts of `lag` followed within 20 s, 19 of them between 3 and 8 s. So a recovery still gets its nodes blamed, although nothing moves off them until it has ended. I did not divide this run into phases. Nodes have since [stopped counting that load](bugs/recovery-counts-as-lag.md).
 
 ## Not built
 

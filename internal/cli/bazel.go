@@ -17,6 +17,8 @@ import (
 	"allstop/internal/base/loopback"
 	"allstop/internal/base/signalrelay"
 	"allstop/internal/build/reapi"
+	"allstop/internal/build/remoteaction"
+	"allstop/internal/build/sourcecheck"
 	"allstop/internal/store/workspace"
 )
 
@@ -72,7 +74,8 @@ func findBazelCommand(arguments []string) int {
 
 // runBazelOnPool adds its flags directly after Bazel's command, which is at commandIndex, so that those of the user override them.
 func (app *application) runBazelOnPool(ctx context.Context, program string, arguments []string, commandIndex int) error {
-	if directory := findExcludingDirectory(); directory != "" {
+	root := findWorkspaceRoot()
+	if directory := findExcludingDirectory(root); directory != "" {
 		return newUsageError("an .allstopignore applies to %s, and Bazel does not say which files its inputs come from, so Allstop could not keep excluded ones from the pool", directory)
 	}
 	directory, err := createREAPIDirectory()
@@ -85,7 +88,7 @@ func (app *application) runBazelOnPool(ctx context.Context, program string, argu
 	}
 	defer listener.Close()
 	// The build starts before Bazel, so that a debugger can attach before the first action.
-	build, err := app.startActionBuild(ctx, directory)
+	build, err := app.startActionBuild(ctx, directory, root)
 	if err != nil {
 		return err
 	}
@@ -94,7 +97,7 @@ func (app *application) runBazelOnPool(ctx context.Context, program string, argu
 	serverCtx, stopServer := context.WithCancel(ctx)
 	serverErr := make(chan error, 1)
 	go func() {
-		serverErr <- reapi.ServeClients(serverCtx, listener, reapi.Config{Directory: directory, StartBuild: func() (reapi.Build, error) { return startedBuild{build, endBuild}, nil }})
+		serverErr <- reapi.ServeClients(serverCtx, listener, reapi.Config{Directory: directory, StartBuild: func() (reapi.Build, error) { return startedBuild{build, endBuild, root}, nil }})
 	}()
 	err = app.runBazel(ctx, program, slices.Insert(arguments, commandIndex+1,
 		"--remote_executor=grpc://"+listener.Addr().String(), "--remote_cache=", "--noremote_upload_local_results", "--remote_download_outputs=all",
@@ -109,8 +112,18 @@ func (app *application) runBazelOnPool(ctx context.Context, program string, argu
 
 // startedBuild is a build that ends once, whether or not the server has used it.
 type startedBuild struct {
-	reapi.Build
-	endBuild func()
+	*remoteaction.Build
+	endBuild      func()
+	workspaceRoot string
+}
+
+// RunCommand also records the sources of what command has compiled or linked.
+func (b startedBuild) RunCommand(ctx context.Context, command *reapi.Command) (*reapi.Result, error) {
+	result, err := b.Build.RunCommand(ctx, command)
+	if err == nil && result != nil && result.ExitCode == 0 {
+		_ = sourcecheck.RecordAction(command.Outputs, command.Inputs, command.Directory, b.workspaceRoot, b.Files.CanSendFile) // The build does not need the record.
+	}
+	return result, err
 }
 
 func (b startedBuild) EndBuild() { b.endBuild() }
@@ -133,13 +146,18 @@ func (app *application) runBazel(ctx context.Context, program string, arguments 
 	return nil
 }
 
-// findExcludingDirectory returns a directory of the present Bazel workspace to which an .allstopignore applies, or "".
-func findExcludingDirectory() (directory string) {
-	root, _ := os.Getwd() // Bazel reports the error.
-	if resolved, err := filepath.EvalSymlinks(root); err == nil {
-		root = resolved
+// findWorkspaceRoot returns the root of the present Bazel workspace, or "".
+func findWorkspaceRoot() string {
+	directory, _ := os.Getwd() // Bazel reports the error.
+	if resolved, err := filepath.EvalSymlinks(directory); err == nil {
+		directory = resolved
 	}
-	if root = workspace.FindBazelRoot(root); root == "" {
+	return workspace.FindBazelRoot(directory)
+}
+
+// findExcludingDirectory returns a directory of the workspace at root to which an .allstopignore applies, or "".
+func findExcludingDirectory(root string) (directory string) {
+	if root == "" {
 		return ""
 	}
 	return workspace.FindIgnoreFileThroughLinks(root)

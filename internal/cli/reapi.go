@@ -42,7 +42,7 @@ func (app *application) newREAPICommand() *cobra.Command {
 			}
 			fmt.Fprintln(app.Stdout, "Listening on", listener.Addr())
 			return reapi.ServeClients(ctx, listener, reapi.Config{
-				Directory: directory, IdleTimeout: idleTimeout, StartBuild: func() (reapi.Build, error) { return app.startActionBuild(ctx, directory) },
+				Directory: directory, IdleTimeout: idleTimeout, StartBuild: func() (reapi.Build, error) { return app.startActionBuild(ctx, directory, "") },
 			})
 		}),
 	}
@@ -64,7 +64,7 @@ func createREAPIDirectory() (string, error) {
 }
 
 // startActionBuild returns a build that prints a summary at its end.
-func (app *application) startActionBuild(ctx context.Context, directory string) (*remoteaction.Build, error) {
+func (app *application) startActionBuild(ctx context.Context, directory, workspaceRoot string) (*remoteaction.Build, error) {
 	// The user may have removed the directory since the last build.
 	if err := os.MkdirAll(reapi.GetWorkDirectory(directory), 0o700); err != nil {
 		return nil, err
@@ -72,7 +72,7 @@ func (app *application) startActionBuild(ctx context.Context, directory string) 
 	link := app.newPoolLink(&poolFlags{nodeCount: defaultNodeCount}, true)
 	config := link.newConfig(ctx, func(*pb.BuildStatus) error { return nil })
 	config.Explains = os.Getenv(explainVariable) == "1"
-	build, err := remoteaction.StartBuild(ctx, config, reapi.GetWorkDirectory(directory))
+	build, err := remoteaction.StartBuild(ctx, config, reapi.GetWorkDirectory(directory), workspaceRoot)
 	if err != nil {
 		link.stopWatching()
 		link.closePool()

@@ -32,22 +32,19 @@ func (t *threadRun) getProducer() *pb.ThreadRef {
 // writeArtifact writes at a safe point, so that a slow disk cannot make a stop partial. The thread gets the handle only behind the gate.
 func (t *threadRun) writeArtifact(content []byte) (*pb.ArtifactRef, error) {
 	b := t.build
-	if err := t.acquireWritePermit(); err != nil {
-		return nil, err
-	}
 	var ref *pb.ArtifactRef
 	var err error
-	// The write is part of the thread's time slice, so that concurrent hits after it share an epoch.
-	waker, isFresh, turn := t.waker, t.task.IsFresh(), t.turn
-	t.setPassConcurrent(isFresh)
-	interruption := t.runIndependentOperation(pb.Activity_ACTIVITY_ARTIFACT, func(context.Context) error {
-		defer b.writePermits.Release(1)
-		ref, err = b.node.artifacts.PutContent(b.id, bytes.NewReader(content), false)
-		return nil
+	interruption := t.waitWithinTurn(func() error {
+		if err := t.acquireWritePermit(); err != nil {
+			return err
+		}
+		return t.runIndependentOperation(pb.Activity_ACTIVITY_ARTIFACT, func(context.Context) error {
+			defer b.writePermits.Release(1)
+			ref, err = b.node.artifacts.PutContent(b.id, bytes.NewReader(content), false)
+			return nil
+		})
 	})
-	t.waker, t.turn = waker, turn
-	t.task.SetFresh(isFresh)
-	if t.setPassConcurrent(false); interruption != nil {
+	if interruption != nil {
 		return nil, interruption
 	}
 	if err != nil {
@@ -87,10 +84,16 @@ func (t *threadRun) readArtifact(ref *pb.ArtifactRef) (*pb.Outcome, error) {
 	}
 	defer func() { t.loadedSize = 0 }()
 	outcome := &pb.Outcome{}
-	return outcome, t.useArtifacts(func(ctx context.Context, _ ids.Build, ref *pb.ArtifactRef) (err error) {
-		outcome.Content, err = t.loadArtifact(ctx, ref)
-		return err
-	}, ref)
+	readContent := func() error {
+		return t.useArtifacts(func(ctx context.Context, _ ids.Build, ref *pb.ArtifactRef) (err error) {
+			outcome.Content, err = t.loadArtifact(ctx, ref)
+			return err
+		}, ref)
+	}
+	if t.turn.readCount++; ref.Size <= maxInlineSize && t.task.IsFresh() && t.turn.readCount <= maxTurnReadCount {
+		return outcome, t.waitWithinTurn(readContent)
+	}
+	return outcome, readContent()
 }
 
 // loadArtifact is called without the lock. For large content it first does all that may wait for other nodes.

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"slices"
-
 	"allstop/internal/base/pb"
 	"allstop/internal/threads/shard"
 )
@@ -57,29 +55,12 @@ func (t *threadRun) WriteLogpoint(breakpointID uint32, text string) {
 	t.build.Lock()
 	defer t.build.Unlock()
 	pass := shard.CopyPass(t.image, breakpointID, t.interpreter.GetSiteCount())
-	if !pass.IsWritten && !t.hasWrittenEarlierForm(pass) && t.waitForLogCapacity() == nil {
+	if !pass.IsWritten && t.waitForLogCapacity() == nil {
 		t.recordPositionIn(pb.Activity_ACTIVITY_CODE)
 		pass.IsWritten = true
 		line := &pb.LogLine{Node: t.build.node.record.Peer.Name, ClockNs: t.build.clock.ReadNs(), Text: []byte(text), LogpointId: breakpointID}
 		t.host.applyEffects(t.host.shard.RecordPass(t.id, pass, line))
 	}
-}
-
-// hasWrittenEarlierForm reports whether the thread has written the message of pass before an edit of its logpoint.
-// A recovered thread resumes at its last logged pass, and so tests the present form there.
-func (t *thread) hasWrittenEarlierForm(pass *pb.BreakpointPass) bool {
-	for _, logged := range t.image.Passes {
-		if !logged.IsWritten || logged.SiteCount != pass.SiteCount {
-			continue
-		}
-		isLoggedForm := func(form *pb.EarlierBreakpointForm) bool { return form.Id == logged.BreakpointId }
-		for _, breakpoint := range t.build.breakpoints.GetBreakpoints() {
-			if breakpoint.Id == pass.BreakpointId && slices.ContainsFunc(breakpoint.EarlierForms, isLoggedForm) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // waitForLogCapacity passes the gate once the coordinator has saved enough of the shard's lines.

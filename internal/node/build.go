@@ -137,10 +137,10 @@ func newBuild(n *node, id ids.Build) *build {
 	b.shards = newShardSet(shardServices{
 		ctx: b.ctx, build: id, self: n.record.Peer, lock: &b.buildLock, link: b.link, mesh: n.mesh, logs: n.logs, segments: b.segments,
 		clock: b.clock, isStopOrdered: b.participant.IsStopOrdered, startThread: b.startThread, notifyCommit: b.gate.AdvanceStop, memory: n.memory,
-		peers: n.shared.Peers, followHandover: b.followHandover, inheritStop: b.inheritStop, withdrawHits: b.withdrawHits,
+		peers: n.shared.Peers, followHandover: b.followHandover, inheritStop: b.inheritStop, withdrawHits: b.withdrawHits, recoveries: &n.recoveries,
 	})
 	b.schedulePositions = b.newDelayedCall(positionDelay, b.recordPositions)
-	b.balancer = newBalancer(b.link, b.commands, n.countFreeSlots, &b.buildLock)
+	b.balancer = newBalancer(b.link, b.commands, n, func() bool { return b.gate.GetPhase() == gate.Open }, &b.buildLock)
 	return b
 }
 
@@ -190,7 +190,7 @@ func (b *build) handleFrame(session *membership.Session, frame *pb.ControllerFra
 	case *pb.ControllerFrame_ClientAnswer:
 		b.link.dispatchResponse(kind.ClientAnswer.Id, frame)
 	case *pb.ControllerFrame_Move:
-		b.balancer.applyMove(kind.Move)
+		b.balancer.applyOrder(kind.Move)
 	case *pb.ControllerFrame_Request:
 		b.answerRequest(kind.Request)
 	case *pb.ControllerFrame_LogAcknowledgement:

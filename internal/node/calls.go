@@ -205,6 +205,7 @@ func (t *threadRun) YieldProcessor() {
 		t.task.AcquirePermit()
 		return
 	}
+	t.recordDuePosition(pb.Activity_ACTIVITY_CODE)
 	if t.interpreter.GetStepCount()-t.failedJobStepCount > maxFailedJobStepCount && t.endFailedProcesses() != nil {
 		return
 	}

@@ -22,6 +22,7 @@ type closingBuild struct {
 }
 
 func (*closingBuild) IsClosing() bool                          { return true }
+func (*closingBuild) HasFailed() bool                          { return false }
 func (*closingBuild) SuspendThreads() (resume func())          { return func() {} }
 func (*closingBuild) HasUnsuspendedThreads() bool              { return false }
 func (*closingBuild) GetRequestedSize() int                    { return 0 }

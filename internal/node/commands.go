@@ -51,6 +51,9 @@ func (t *threadRun) runJob(request *pb.CommandRequest, forceReason string) (resu
 		return nil, err
 	}
 	b.executor.EnqueueJob(job, !t.hasRunCommand)
+	if job.HasMoved && !t.hasRunCommand {
+		b.balancer.handleArrival()
+	}
 	t.hasRunCommand = true
 	if t.fitsEveryCandidate() {
 		b.balancer.addThread(t.thread)

@@ -27,6 +27,9 @@ const (
 	leaveCallTimeout = time.Second
 )
 
+// errTooFewNodes ends a departure from a pool that goes on.
+var errTooFewNodes = errors.New("fewer than two other nodes are in service")
+
 // departure drains the node before its agent exits. Whatever it has not handed over by then is recovered as after a crash.
 type departure struct {
 	self        *pb.Peer
@@ -39,6 +42,8 @@ type departure struct {
 	hasJoined atomic.Bool
 	// hasGivenUpCommands is set once handovers no longer wait for commands, nor for evictable artifacts.
 	hasGivenUpCommands atomic.Bool
+	// hasReachedSuccessor is set while the last attempt to send the last copies has had an answer from a node that stays, or has needed none.
+	hasReachedSuccessor atomic.Bool
 	// failedCallCount selects the controller, together with the random incarnation.
 	failedCallCount uint64
 }
@@ -58,7 +63,7 @@ func (d *departure) leavePool(ctx context.Context, timeout time.Duration) error 
 	retryContext, cancelRetries := context.WithCancel(ctx)
 	defer cancelRetries()
 	copies, copyResult := d.artifacts.BeginDeparture(), make(chan error, 1)
-	go func() { copyResult <- sendLastCopies(ctx, retryContext, copies) }()
+	go func() { copyResult <- d.sendLastCopies(ctx, retryContext, copies) }()
 	err := d.waitForHandovers(ctx)
 	if err == nil {
 		slog.Info("left the pool", "duration", time.Since(startTime).String())
@@ -67,8 +72,9 @@ func (d *departure) leavePool(ctx context.Context, timeout time.Duration) error 
 	cancelRetries()
 	copyError := <-copyResult
 	slog.Warn("exiting without a complete handover", "error", errors.Join(err, copyError))
-	// Without successors or controllers, and without a node that stays, the whole pool is shutting down. Its artifacts remain on its disks.
-	if copyError == nil || ctx.Err() == nil && errors.Is(copyError, artifact.ErrNoSuccessor) || errors.Is(context.Cause(ctx), context.Canceled) {
+	// If all other nodes leave too, or neither they nor the controllers answer, the whole pool is shutting down. Its artifacts remain on its disks.
+	isShutdown := ctx.Err() == nil && !errors.Is(err, errTooFewNodes) && errors.Is(copyError, artifact.ErrNoSuccessor)
+	if copyError == nil || isShutdown || errors.Is(context.Cause(ctx), context.Canceled) {
 		return nil
 	}
 	return fmt.Errorf("%w; keep its data directory, start it again and use `allstop drain`", copyError)
@@ -87,8 +93,13 @@ func (d *departure) waitForHandovers(ctx context.Context) error {
 		case err != nil:
 		case response.IsComplete:
 			return nil
+		case response.LacksSuccessors && !response.HasStayingNode:
+			return errors.New("no other node stays in service")
+		case response.LacksSuccessors && d.hasReachedSuccessor.Load():
+			return errTooFewNodes
 		case response.LacksSuccessors:
-			return errors.New("fewer than two other nodes are in service")
+			// The nodes that stay have failed, and may return in time for the last copies.
+			request.Departure = pb.Departure_DEPARTURE_BEGUN
 		case len(response.Builds) == 0 && request.Departure == pb.Departure_DEPARTURE_BEGUN && d.isDrained():
 			// The artifacts are checked after the last shard has left, so the check covers every output that a build has accepted.
 			request.Departure = pb.Departure_DEPARTURE_COMPLETE
@@ -109,12 +120,17 @@ func (d *departure) isDrained() bool {
 	return d.artifacts.IsDrained()
 }
 
-// sendLastCopies makes at least one attempt, and no further one after retryContext has ended.
-func sendLastCopies(ctx, retryContext context.Context, copies *artifact.Departure) error {
+// sendLastCopies makes attempts until retryContext ends, and at least one. It goes on after a success, because the nodes that have confirmed can fail.
+func (d *departure) sendLastCopies(ctx, retryContext context.Context, copies *artifact.Departure) error {
 	for {
-		if err := copies.SendCopies(ctx); err == nil || !wakeup.SleepFor(retryContext, leavePollInterval) {
+		err := copies.SendCopies(ctx)
+		if d.hasReachedSuccessor.Store(!errors.Is(err, artifact.ErrNoSuccessor)); wakeup.SleepFor(retryContext, leavePollInterval) {
+			continue
+		}
+		if err != nil {
 			return err
 		}
+		return copies.SendCopies(ctx)
 	}
 }
 

@@ -56,6 +56,11 @@ func (b *build) IsClosing() bool {
 	return b.isClosed
 }
 
+func (b *build) HasFailed() (hasFailed bool) {
+	b.runLocked(func() { hasFailed = b.suspension.isPermanent })
+	return hasFailed
+}
+
 // awaitResumption suspends a thread that must stay active for the gate, if its build is suspended.
 func (t *threadRun) awaitResumption() {
 	b := t.build

@@ -1,5 +1,7 @@
 package node
 
+import "allstop/internal/base/pb"
+
 // Coalescing waits only for candidates: the threads that may still add a hit to the stop. journal/coalescing.md has the reasons.
 
 // isHitCandidate reports whether t has no hit, and may reach a breakpoint, end a step or, in a stop for a failure, fail too.
@@ -29,6 +31,20 @@ func (b *build) CancelUnrelatedTurns() {
 		if (t.task.IsFresh() || t.isPassConcurrent) && (!t.task.HasPermit() || t.task.IsWaitingToRun()) && !t.isHitCandidate() {
 			t.task.SetFresh(false)
 			t.setPassConcurrent(false)
+			t.turn.isCancelled = true
 		}
 	}
+}
+
+// listHittingEntries returns pb.ShardReport.HittingEntries.
+func (b *build) listHittingEntries(host *shardHost) []uint32 {
+	if b.program == nil || len(b.program.ListHittingEntries()) == 0 {
+		return nil
+	}
+	for _, t := range host.threads {
+		if reason := t.hit.GetReason(); reason == pb.HitReason_HIT_REASON_BREAKPOINT || reason == pb.HitReason_HIT_REASON_BUILTIN {
+			return b.program.ListHittingEntries()
+		}
+	}
+	return nil
 }

@@ -7,6 +7,8 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/language/interpreter"
+	"allstop/internal/stop/epoch"
+	"allstop/internal/store/eventlog"
 )
 
 // A hit is written to the event log when it happens, and the node's report waits for that commit. A recovery or a handover
@@ -92,7 +94,30 @@ func (h *shardHost) commitHit() {
 
 // HasUncommittedHits implements gate.Host.
 func (b *build) HasUncommittedHits() bool {
-	return slices.ContainsFunc(b.shards.hosts, func(host *shardHost) bool { return host.isRunning && !host.shard.IsCommitted(host.lastHitIndex) })
+	return slices.ContainsFunc(b.shards.hosts, (*shardHost).hasUncommittedHit)
+}
+
+func (h *shardHost) hasUncommittedHit() bool {
+	return h.isRunning && !h.shard.IsCommitted(h.lastHitIndex)
+}
+
+// MustAwaitHitCommits implements gate.Host. If the backups answer the controllers and not this node, the fault may be this node's,
+// and its shard about to be recovered without the hit. Backups that are receiving a backlog before the hit show no such fault.
+func (b *build) MustAwaitHitCommits() bool {
+	return slices.ContainsFunc(b.shards.hosts, func(host *shardHost) bool {
+		return host.hasUncommittedHit() && !host.writer.HasAdvancedWithin(epoch.ReportTimeout) &&
+			b.hasLiveWriteQuorum(host.log) && (host.previousLog == nil || b.hasLiveWriteQuorum(host.previousLog))
+	})
+}
+
+// hasLiveWriteQuorum is false for a log that needs all its backups, since the silence of one node must not delay a stop.
+func (b *build) hasLiveWriteQuorum(log *hostedLog) bool {
+	backups, liveCount := log.configuration.Backups, 0
+	for _, node := range b.node.agent.ListNodes() {
+		liveCount += toCount(node.Health == pb.NodeHealth_NODE_HEALTH_ALIVE && slices.ContainsFunc(backups, node.Record.Peer.EqualVT))
+	}
+	quorum := eventlog.GetWriteQuorum(len(backups), log.configuration.IsCopy)
+	return quorum < len(backups) && quorum <= liveCount
 }
 
 // withdrawHits marks the hits of the threads and commands of a shard that leaves the node.

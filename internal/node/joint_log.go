@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"allstop/internal/base/pb"
 	"allstop/internal/net/transport"
 )
@@ -52,6 +54,10 @@ func (w jointWriter) ExpediteFlush() {
 
 func (w jointWriter) GetBacklogSize() int {
 	return max(w.previous.GetBacklogSize(), w.present.GetBacklogSize())
+}
+
+func (w jointWriter) HasAdvancedWithin(duration time.Duration) bool {
+	return w.previous.HasAdvancedWithin(duration) || w.present.HasAdvancedWithin(duration)
 }
 
 func (w jointWriter) ShouldCompact() bool { return w.present.ShouldCompact() }

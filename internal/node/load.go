@@ -31,15 +31,22 @@ func (n *node) handleShares(shares *pb.PoolShares) {
 	n.health.SetPoolOverloaded(shares.GetIsOverloaded())
 }
 
-// countFreeSlots takes no lock of a build.
-func (n *node) countFreeSlots() *pb.FreeSlots {
-	freeCount, availableCount := n.runner.CountFreeSlots()
+// countUnclaimedSlots is command.Runner.CountFreeSlots without the slots that threads are about to ask for. The counts can be negative.
+// It takes no lock of a build.
+func (n *node) countUnclaimedSlots() (freeCount, availableCount int) {
+	freeCount, availableCount = n.runner.CountFreeSlots()
 	for _, b := range n.listBuilds() {
-		stagingCount := b.executor.CountStagingJobs()
-		if freeCount -= stagingCount; stagingCount > 0 && !b.commands.GetSlotUse().IsLowPriority {
-			availableCount -= stagingCount
+		claimedCount := b.executor.CountStagingJobs() + b.balancer.reserved.countReservations()
+		if freeCount -= claimedCount; claimedCount > 0 && !b.commands.GetSlotUse().IsLowPriority {
+			availableCount -= claimedCount
 		}
 	}
+	return freeCount, availableCount
+}
+
+// countFreeSlots takes no lock of a build.
+func (n *node) countFreeSlots() *pb.FreeSlots {
+	freeCount, availableCount := n.countUnclaimedSlots()
 	freeCount = max(freeCount, 0)
 	return &pb.FreeSlots{Count: uint32(freeCount), YieldableCount: uint32(max(availableCount-freeCount, 0)), Version: n.slotVersion.Add(1)}
 }

@@ -121,14 +121,8 @@ func (t *threadRun) waitToReceive(timeoutNs int64, call *pb.CallRecord) error {
 		isMet:      func() bool { return len(t.image.Mailbox) > 0 || timeoutNs == 0 || timeout != nil && timeout.HasFired() },
 		needsBuild: true, blocks: timeoutNs < 0,
 	})
-	if err == nil && len(t.image.Mailbox) > 0 && len(t.image.Mailbox[0].Value.GetData()) >= minReservedMessageSize {
-		// Once the message has left the mailbox, the thread cannot wait for memory at a safe point.
-		err = t.reserveMemory(pb.Activity_ACTIVITY_RECEIVE, len(t.image.Mailbox[0].Value.GetData()))
-	}
-	if err == nil && len(t.image.Mailbox) > 0 && len(t.image.Mailbox[0].Value.GetData()) >= minPreparedMessageSize {
-		// Once the message has left the mailbox, a stop would wait for its decoding.
-		message := t.image.Mailbox[0].Value
-		err = t.runIndependentOperation(pb.Activity_ACTIVITY_RECEIVE, func(ctx context.Context) error { return t.interpreter.PrepareMessage(ctx, message) })
+	if err == nil && len(t.image.Mailbox) > 0 {
+		err = t.prepareMessage(t.image.Mailbox[0].Value)
 	}
 	if err == nil && len(t.image.Mailbox) == 0 {
 		t.countPoll()
@@ -138,6 +132,19 @@ func (t *threadRun) waitToReceive(timeoutNs int64, call *pb.CallRecord) error {
 		if mustWait {
 			t.setLastWakeup(t.image.Mailbox[0].From.GetId())
 		}
+	}
+	return err
+}
+
+// prepareMessage precedes the record of a receipt, after which the thread has no safe point until it has assigned message, which may be nil.
+// For a large one it waits for memory, decodes it and passes the gate.
+func (t *threadRun) prepareMessage(message *pb.Value) (err error) {
+	size := len(message.GetData())
+	if size >= minReservedMessageSize {
+		err = t.reserveMemory(pb.Activity_ACTIVITY_RECEIVE, size)
+	}
+	if err == nil && size >= minPreparedMessageSize {
+		err = t.runIndependentOperation(pb.Activity_ACTIVITY_RECEIVE, func(ctx context.Context) error { return t.interpreter.PrepareMessage(ctx, message) })
 	}
 	return err
 }

@@ -73,18 +73,19 @@ type Config struct {
 type node struct {
 	pb.UnimplementedRegenerationServiceServer
 
-	ctx       context.Context
-	record    *pb.NodeRecord
-	server    *transport.Server
-	dialer    *transport.Dialer
-	mesh      *mesh.Mesh
-	agent     *membership.Agent
-	logs      *eventlog.Service
-	artifacts *artifact.Service
-	runner    *command.Runner
-	shared    *executor.Shared
-	health    *health.Monitor
-	departure *departure
+	ctx        context.Context
+	record     *pb.NodeRecord
+	server     *transport.Server
+	dialer     *transport.Dialer
+	mesh       *mesh.Mesh
+	agent      *membership.Agent
+	logs       *eventlog.Service
+	artifacts  *artifact.Service
+	runner     *command.Runner
+	shared     *executor.Shared
+	health     *health.Monitor
+	recoveries health.RecoveryTracker
+	departure  *departure
 	// interpreterPool leaves one of Go's processors
 	// free, so that a control frame never waits behind a thread.
 	interpreterPool *scheduler.Pool
@@ -203,10 +204,12 @@ func RunDaemon(ctx context.Context, config Config) error {
 	}
 	pb.RegisterActionCacheServiceServer(n.server.GetRegistrar(), n.shared.Cache)
 	n.heap = heaplimit.NewEnforcer(n.listHeapBuilds)
-	n.health = health.NewMonitor(config.DataDirectory, n.runner)
+	n.health = health.NewMonitor(config.DataDirectory, n.runner, &n.recoveries)
 	n.shared.Health = n.health
 	n.artifacts.SetDiskCheck(n.health.MeasureShortage)
 	n.artifacts.SetSpaceCheck(n.health.HasSpace)
+	buildLimit := health.ComputeBuildLimit(config.DataDirectory)
+	n.artifacts.SetBuildLimit(buildLimit.Size, buildLimit.FileCount, func() bool { return n.runner.IsDiskLimitExceeded(buildLimit) })
 	n.shared.Debugger = commanddebug.NewService(commanddebug.Config{
 		NodeName: peer.Name, TemporaryDirectory: filepath.Join(config.DataDirectory, "commands"), IsDiskFull: n.health.CheckDisk,
 	})

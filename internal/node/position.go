@@ -9,7 +9,7 @@ import (
 )
 
 // This file logs where a thread is. Each call does so for its result. A later position is logged when the thread moves,
-// calls the client, passes a logpoint or a hit condition, or is seen by a debugger.
+// calls the client, passes a logpoint or a hit condition, gets a new breakpoint, or is seen by a debugger.
 
 // positionDelay is the time from a report until the log gets the stacks in it. It keeps that work out of the stop, and out of quick steps.
 const positionDelay = 250 * time.Millisecond

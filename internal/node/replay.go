@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"allstop/internal/base/pb"
@@ -46,6 +47,7 @@ func (t *threadRun) beginReplay() {
 		t.replay.reader = tieredlog.NewReader(t.image.History, threadStore{t.thread})
 	}
 	t.interpreter.ReplayTo(t.image.Position, t.handleReplayEnd)
+	t.interpreter.RestorePasses(slices.Clone(t.image.Passes))
 	t.build.replays.addInterpreter(t.thread)
 }
 
@@ -114,6 +116,9 @@ func (t *threadRun) redoCall(request *pb.Request, match shard.Match) (*pb.Outcom
 		return nil, err
 	}
 	if match.Verdict == shard.Repeat {
+		if err := t.prepareMessage(match.Redo.Step.Message.GetValue()); err != nil {
+			return nil, err
+		}
 		match.Redo.Position = t.interpreter.GetResultPoint()
 		return t.host.applyEffects(t.host.shard.RecordRedo(t.id, match.Redo)), nil
 	}

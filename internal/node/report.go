@@ -33,7 +33,9 @@ func (b *build) DescribeState(report *pb.Report) {
 	b.pendingMessages = nil
 	for host := range b.shards.iterateRunningHosts {
 		host.isReported = true
-		report.Shards = append(report.Shards, host.newReport())
+		shardReport := host.newReport()
+		shardReport.HittingEntries = b.listHittingEntries(host)
+		report.Shards = append(report.Shards, shardReport)
 	}
 	if b.commands.GetBreakpoints().HasCoalescingTimedOut.Load() {
 		report.CoalescingLimit = max(report.CoalescingLimit, pb.CoalescingLimit_COALESCING_LIMIT_TIME)
@@ -45,7 +47,7 @@ func (t *thread) newReport() *pb.ThreadReport {
 	report := &pb.ThreadReport{
 		Info: t.image.Info, State: t.getReportedState(), Activity: t.activity, Attempt: t.image.Attempt,
 		MailboxCount: uint32(shard.CountUnreceivedMessages(t.image)), IsOnClient: t.image.OpenClientCall == pb.Operation_OPERATION_RUN_ON_CLIENT,
-		IsLastCommandOnClient: t.image.IsLastCommandOnClient,
+		IsLastCommandOnClient: t.image.IsLastCommandOnClient, IsTurnCancelled: t.turn.isCancelled,
 	}
 	if ids.Shard(t.image.Info.Shard) != t.host.id {
 		report.AcceptedSequences = maps.Clone(t.image.AcceptedSequences)

@@ -21,6 +21,7 @@ type logWriter interface {
 	ScheduleFlush()
 	ExpediteFlush()
 	GetBacklogSize() int
+	HasAdvancedWithin(duration time.Duration) bool
 	ShouldCompact() bool
 	CompactLog(image []byte)
 	Close()
@@ -41,6 +42,8 @@ type shardHost struct {
 	log, previousLog *hostedLog
 	obsoleteLogs     []*pb.LogConfiguration
 	recoveryError    string
+	// endRecoveryWork is nil unless the host restores its shard, or copies it to the backups of a new log.
+	endRecoveryWork func()
 	// isReady and isActive describe the present log. isRunning is set from the first activation on.
 	isReady, isActive, isRunning bool
 	// isRelocated is set if the shard has had another host, whose node may have been larger.
@@ -183,6 +186,7 @@ func (h *shardHost) runLocked(function func()) {
 // close abandons the shard and ends its threads.
 func (h *shardHost) close() {
 	h.cancel()
+	h.setRecovering(false)
 	if h.writer != nil {
 		h.writer.Close()
 	}

@@ -16,7 +16,7 @@ import (
 // recoverState seals the log of the shard's previous owner, which fences that node, and restores the state.
 func (h *shardHost) recoverState(source *pb.LogConfiguration) {
 	s := h.set
-	image, entries, err := s.logs.RecoverLog(h.ctx, h.getLogID(source), source.Backups)
+	image, entries, err := s.logs.RecoverLog(h.ctx, h.getLogID(source), source.Backups, source.IsCopy)
 	var restored *shard.Shard
 	if err == nil {
 		restored, err = shard.RestoreShard(h.id, h.appendRecord, image, entries)
@@ -26,6 +26,7 @@ func (h *shardHost) recoverState(source *pb.LogConfiguration) {
 			slog.Warn("cannot recover a shard", "build", s.build, "shard", h.id, "error", err)
 			h.recoveryError = fmt.Sprintf("on %s: cannot recover the threads of %s, because their event log cannot be proved complete: %v",
 				s.self.Name, source.Owner.Name, err)
+			h.setRecovering(false)
 			h.reportLogState()
 			return
 		}
@@ -42,6 +43,16 @@ func (h *shardHost) recoverState(source *pb.LogConfiguration) {
 // isRestoring reports whether the host is taking over a shard, and has yet to start its threads.
 func (h *shardHost) isRestoring() bool { return h.isRelocated && !h.isRunning && h.recoveryError == "" }
 
+// setRecovering keeps the node from being blamed for the load of a recovery.
+func (h *shardHost) setRecovering(isRecovering bool) {
+	if isRecovering && h.endRecoveryWork == nil {
+		h.endRecoveryWork = h.set.recoveries.BeginWork()
+	} else if !isRecovering && h.endRecoveryWork != nil {
+		h.endRecoveryWork()
+		h.endRecoveryWork = nil
+	}
+}
+
 // adoptState starts the host's log from restored, which replaces the log of source.
 func (h *shardHost) adoptState(restored *shard.Shard, source *pb.LogConfiguration) {
 	delete(h.set.retainedImages, h.id)
@@ -56,6 +67,7 @@ func (h *shardHost) getLogID(configuration *pb.LogConfiguration) eventlog.ID {
 func (h *shardHost) openLog(configuration *pb.LogConfiguration, image []byte) {
 	log := &hostedLog{configuration: configuration, imageIndex: h.shard.GetImageIndex()}
 	h.configuration, h.isReady, h.isActive = configuration, false, false
+	h.setRecovering(image != nil)
 	runIfCurrent := func(function func()) {
 		h.runLocked(func() {
 			if h.configuration == configuration {
@@ -64,8 +76,8 @@ func (h *shardHost) openLog(configuration *pb.LogConfiguration, image []byte) {
 		})
 	}
 	log.writer = h.set.logs.OpenWriter(eventlog.WriterConfig{
-		ID: h.getLogID(configuration), Backups: configuration.Backups, Image: image,
-		OnReady:  func() { runIfCurrent(func() { h.isReady = true; h.reportLogState() }) },
+		ID: h.getLogID(configuration), Backups: configuration.Backups, IsCopy: configuration.IsCopy, Image: image,
+		OnReady:  func() { runIfCurrent(func() { h.isReady = true; h.setRecovering(false); h.reportLogState() }) },
 		OnCommit: func(count uint64) { h.runLocked(func() { h.handleLogCommit(log, count) }) },
 		// The coordinator may be unable to tell this node that the shard has moved.
 		OnFence: func() {

@@ -11,6 +11,7 @@ import (
 	"allstop/internal/net/mesh"
 	"allstop/internal/net/transport"
 	"allstop/internal/node/buildclock"
+	"allstop/internal/node/health"
 	"allstop/internal/store/eventlog"
 	"allstop/internal/threads/shard"
 	"allstop/internal/threads/tieredlog"
@@ -30,6 +31,8 @@ type shardServices struct {
 	segments tieredlog.Store
 	clock    *buildclock.Clock
 	memory   *sharedMemory
+	// recoveries is told of the work for each generation that does not start empty.
+	recoveries *health.RecoveryTracker
 	// startThread runs the thread for an image of host. isRecovered is set if the image comes from an event log.
 	startThread func(host *shardHost, image *pb.ThreadImage, isRecovered bool)
 	// followHandover applies the record of the handover of host, which is nil if it has none.
@@ -54,8 +57,6 @@ type shardSet struct {
 	standbys map[ids.Shard]*shardHost
 	// lastDirective is that of the last directive other than a probe, and lastAssignment is Assignment.directive_sequence.
 	lastDirective, lastAssignment directivePosition
-	// handoverAssignments holds lastAssignment as of the last handover of each shard to this node.
-	handoverAssignments map[ids.Shard]directivePosition
 	// previousOwners holds every ownership that the table has replaced.
 	previousOwners map[shardOwner]bool
 	// isOpen is set while the shards may accept and release envelopes.
@@ -94,7 +95,6 @@ func newShardSet(services shardServices) *shardSet {
 		shardServices: services,
 		table:         map[ids.Shard]*pb.Shard{}, hasOpened: map[ids.Shard]bool{}, retainedImages: map[ids.Shard]retainedImage{},
 		refusedThreads: map[ids.Thread]bool{}, previousOwners: map[shardOwner]bool{}, standbys: map[ids.Shard]*shardHost{},
-		handoverAssignments: map[ids.Shard]directivePosition{},
 	}
 	s.scheduleTick = s.lock.newDelayedCall(shard.TickInterval, s.handleTick)
 	s.scheduleSpanFlush = s.lock.newDelayedCall(spanFlushDelay, s.flushSpans)
@@ -208,6 +208,7 @@ func (s *shardSet) openShard(id ids.Shard, record *pb.Shard) *shardHost {
 		}
 	}
 	slog.Info("recovering a shard", "build", s.build, "shard", id, "from", record.Active.Owner.Name)
+	host.setRecovering(true)
 	go host.recoverState(record.Active)
 	return host
 }

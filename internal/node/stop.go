@@ -27,8 +27,10 @@ func (b *build) applyDirective(term ids.Term, directive *pb.Directive, receiveTi
 // AcceptDirective installs the directive's breakpoints, and clears the hits whose epoch has ended and an abandoned step.
 func (b *build) AcceptDirective(directive *pb.Directive, consumed []*pb.Hit) {
 	if directive.Breakpoints != nil {
+		previous := b.breakpoints
 		b.breakpoints = directive.Breakpoints
 		b.configureProgram()
+		b.recordBreakpointChange(previous)
 		b.setNativeBreakpoints()
 	}
 	if directive.Mode == pb.Mode_MODE_STOP {
@@ -98,6 +100,24 @@ type turn struct {
 	// hasYielded is false until the first yield, since the interpreter's count of steps is not known at the wakeup.
 	hasYielded                    bool
 	firstStepCount, lastStepCount uint64
+	// isCancelled is set from CancelUnrelatedTurns until the thread runs.
+	isCancelled bool
+	// readCount is the number of calls of read_artifact.
+	readCount int
+}
+
+// maxTurnReadCount bounds the small artifacts that one turn reads, since a read takes much time for its steps.
+const maxTurnReadCount = 8
+
+// waitWithinTurn makes the safe points of wait part of the thread's turn, so that concurrent hits after it share an epoch.
+func (t *thread) waitWithinTurn(wait func() error) error {
+	waker, isFresh, turn := t.waker, t.task.IsFresh(), t.turn
+	t.setPassConcurrent(isFresh)
+	err := wait()
+	t.waker, t.turn = waker, turn
+	t.task.SetFresh(isFresh)
+	t.setPassConcurrent(false)
+	return err
 }
 
 // advanceTurn counts the thread's work at a yield, and ends its turn when that is due.

@@ -46,7 +46,7 @@ func (s *shardSet) followSuccession(record *pb.Shard) {
 	case standby == nil || standby.configuration.Generation == log.GetGeneration():
 	case standby.shard != nil && s.self.EqualVT(record.Active.GetOwner()) && standby.configuration.Generation == record.Active.Generation:
 		delete(s.standbys, id)
-		s.handoverAssignments[id], s.hasOpened[id] = s.lastAssignment, true
+		s.hasOpened[id] = true
 		s.hosts = append(s.hosts, standby)
 	default:
 		delete(s.standbys, id)
@@ -55,9 +55,6 @@ func (s *shardSet) followSuccession(record *pb.Shard) {
 		if record.Active.GetGeneration() != standby.configuration.Generation {
 			s.logs.DropLog(standby.getLogID(standby.configuration), standby.configuration.Backups)
 		}
-	}
-	if s.lastAssignment.sequence == 0 {
-		delete(s.handoverAssignments, id)
 	}
 	if s.standbys[id] == nil && s.self.EqualVT(log.GetOwner()) {
 		standby = s.newHost(id, log)
@@ -134,10 +131,10 @@ func requestFreeze(ctx context.Context, peers *transport.Peers, owner ids.Node, 
 	})
 }
 
-// awaitsDirective reports whether the host has been handed its shard, and the gate may not yet be in the state that the build is in.
+// awaitsDirective reports whether the host has yet to start, and the gate may be in a state from before the node got its shard.
 func (h *shardHost) awaitsDirective() bool {
-	assignment, isHandedOver := h.set.handoverAssignments[h.id]
-	return isHandedOver && !h.set.lastDirective.isAfter(assignment)
+	s := h.set
+	return !h.isRunning && s.lastAssignment.sequence != 0 && !s.lastDirective.isAfter(s.lastAssignment)
 }
 
 // handleDirective follows each directive other than a probe, once the gate has applied it.

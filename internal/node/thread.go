@@ -69,6 +69,8 @@ type thread struct {
 	frames []uint32
 	// isPositionRecorded is set from recordPosition until the thread runs again.
 	isPositionRecorded bool
+	// isPositionDue is set from a new breakpoint until the event log has a position after that.
+	isPositionDue bool
 	// queryCount is the number of debugger queries that keep the thread from running. queryMutex serializes them.
 	queryCount int
 	queryMutex sync.Mutex

@@ -56,6 +56,9 @@ func (t *thread) setState(next threadState) {
 	if t.storedState == stateClosed {
 		return
 	}
+	if t.storedState == stateCatchingUp && t.catchUp.isRecovered {
+		t.host.set.recoveries.RecordWork()
+	}
 	t.storedState = next
 	t.task.SetBackground(stateRules[next].bypassesGate)
 	if next != stateCatchingUp {

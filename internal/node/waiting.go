@@ -78,7 +78,8 @@ func (t *thread) wakeIfRunnable() {
 
 // enterSafePoint marks the thread as no longer active, and tells the gate, whose report may be waiting for that.
 func (t *thread) enterSafePoint(next scheduler.Status) {
-	t.waker, t.turn.hasYielded = waker{}, false
+	t.recordDuePosition(t.activity)
+	t.waker, t.turn.hasYielded, t.turn.readCount = waker{}, false, 0
 	t.build.gate.CountWork(gate.CallStepCount)
 	t.releasePermit()
 	t.task.EnterSafePoint(next)
@@ -160,7 +161,7 @@ func (t *thread) waitUntil(activity pb.Activity, awaited condition) error {
 		default:
 			t.leavePosition()
 			t.beginStep()
-			t.frames, t.isPositionRecorded = t.frames[:0], false
+			t.frames, t.isPositionRecorded, t.turn.isCancelled = t.frames[:0], false, false
 			return nil
 		}
 	}

@@ -1,6 +1,6 @@
 # K1: a partial stop omitted a thread after a failover
 
-Ids: K1. Tier 1. Status: impossible. Earlier: partly fixed (a thread is missing while neither its node nor its backups have answered, and the stop says so)
+Ids: K1. Tier 1. Status: open (a partial stop just after a failover can omit a thread while neither its node nor its backups have answered)
 
 **Found by** the project's own journal.
 
@@ -23,3 +23,5 @@ What is left: `TestSuccessorListsAThreadWhoseNodeAndBackupsAreSilent`, an expect
 **Closed.** Impossible. The two runs are those with and without a spawn that only silent nodes know. The safe side is a partial stop that names the node, which `docs/guarantees.md` states.
 
 **Checked by an independent model.** The argument holds as long as a spawn does not wait for Raft, which would be a real fix and not only one more copy: see [the limits of pools and stops](../undecidable-cases.md).
+
+**Test today.** `TestSuccessorListsAThreadWhoseNodeAndBackupsAreSilent` (internal/stop/epoch) is an expected failure again, since the bug is still a known issue. No further fix was built.

@@ -1,6 +1,6 @@
 # K13: recording changes how a traced process behaves
 
-Ids: K13, K16. Tier 2. Status: partly fixed (all but the lost descriptor)
+Ids: K13, K16. Tier 2. Status: partly fixed (the limits on `strace --seccomp-bpf`, strict seccomp, ARM64 and early pids remain)
 
 **Found by** the project's own journal ([transparent-recording.md](../transparent-recording.md), [test-reliability.md](../test-reliability.md)).
 

@@ -1,6 +1,6 @@
 # K14: a DAP stack had native frames or not, by the timing of requests
 
-Ids: K14. Tier 1. Status: fixed; impossible beyond 32 MiB of messages. Earlier: partly fixed (the value of a message that only a failed node has is unavailable until the recovery)
+Ids: K14. Tier 1. Status: partly fixed (pending messages beyond 32 MiB lose their values if a node fails during the stop)
 
 **Found by** the project's own notes on native stacks.
 
@@ -39,3 +39,6 @@ Keeping the values too was rejected. No stop could be announced before they had 
 **Closed.** Impossible beyond 32 MiB: see [the limits of pools and stops](../undecidable-cases.md).
 
 **Checked by an independent model:** see [the review](../review-of-watched-commands.md).
+
+**Fetching the rest after the announcement** was considered, and not built. It would shorten the time in which a failure loses values from the whole stop to that of the fetch, but not end it. The coordinator would have to hold up to 16 MiB for each node,
+or write that to its disk, at every stop. `TestMessageBeyondTheRetainedSizeKeepsItsValueIfItsNodeFails` (internal/stop/epoch) is an expected failure again.

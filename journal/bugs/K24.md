@@ -12,6 +12,8 @@ Ids: K24. Tier 2. Status: partly fixed (the keyword arguments of `dict` and `upd
 
 **Test.** `TestThreadReachesSafePointsWhileABuiltinInsertsKeywords`, `TestThreadReachesSafePointsWhileABuiltinHashesAnIterableOfUnknownLength` and `TestDecodedTablesAreNotRehashed` cover the fixes.
 
+A retry's repeated receipt of a large message is [fixed too](large-message-makes-stop-partial.md).
+
 **Cost.** One more iteration over an argument of unknown length, and another if the operation is long.
 
 **Left.** The times are the longest interval between two safe points, in one run of the interpreter alone on three cores of a busy host. The tests are in internal/language/interpreter.

@@ -1,6 +1,6 @@
 # K31: a storm splits if a node stalls, or if a tree wakes it
 
-Ids: K31. Tier 1. Status: fixed; impossible beside a silent node. Earlier: partly fixed (a node that is silent for 230 ms still misses the stop, which is then partial)
+Ids: K31. Tier 1. Status: partly fixed (a storm takes several epochs beside a silent node, or if its wakeups outlast the stop's budget)
 
 **Found by** the project's own journal. CI then refused a submission for `TestStorms/message`: 5 storms took 8 epochs.
 
@@ -48,3 +48,5 @@ With 300 nodes on those cores, neither version reached its first storm in 130 s.
 The safe side is a partial stop that loses no hit, which `docs/guarantees.md` states. The limit of ten rounds after 60 ms is a choice, and that part stays open.
 
 **Closed.** Rounds that add hits have no limit but the budget. The rest is impossible, as an independent model has checked: see [the limits of pools and stops](../undecidable-cases.md).
+
+**Since then.** Storms that spawns, joins and small reads release: [indirect-storms-split](indirect-storms-split.md), which has what is left of those.

@@ -1,6 +1,6 @@
 # K32: stops are partial while a recovered thread replays, and under packet loss
 
-Ids: K32. Tier 2. Status: fixed; the rest is impossible. Earlier: partly fixed (such a stop is still announced as partial; `refresh` completes it)
+Ids: K32. Tier 2. Status: partly fixed (packet loss can make a stop partial; `refresh` completes it)
 
 **Found by** the project's own journal.
 

@@ -1,6 +1,6 @@
 # K33: a local crash under `timeout` has no stack
 
-Ids: K33. Tier 3. Status: open
+Ids: K33. Tier 1. Status: partly fixed (a process under `sudo` is frozen only if the client has a delegated cgroup)
 
 **Found by** the project's own notes on local crashes.
 
@@ -14,8 +14,8 @@ An independent model checked the earlier claim that no fix exists, and found tha
 
 - **`timeout`.** The supervisor can sample the process groups of its descendants. A trial build did that every 100 ms. A crash after 300 ms then had a stack in 5 of 5 builds, and one at once or after 50 ms in 0 of 5. It was not kept: it adds a timer to every local command, makes the stack depend on scheduling, and a sampled id can be reused by another command. `restart` of the edge traces it instead.
 - **Two crashes.** A hard link made between them kept both core files, outside Allstop. Watching the directory could thus save all but nearly simultaneous ones. That was not tried in Allstop.
-- **`sudo`.** The kernel refuses the user's signals and `ptrace` for a process of root. The freezer of a delegated cgroup needs neither, and was not tested.
+- **`sudo`.** The kernel refuses the user's signals and `ptrace` for a process of root. The freezer of a delegated cgroup needs neither, and freezes it.
 
-**Test** `TestLocalCrashUnderTimeoutHasStack` in `test/native`, as an expected failure.
+**Test** `TestLocalCrashUnderTimeoutHasStack` in `test/native`, and `TestDelegatedCgroupFreezesAProcessOfAnotherUser` in `internal/exec/command`. `TestSignalFreezerFreezesAProcessOfAnotherUser` there is an expected failure.
 
-Crashes under `timeout` or beside each other now have stacks ([first-failure](../first-failure.md)). Only the freeze of `sudo` remains open.
+Crashes under `timeout` or beside each other now have stacks ([first-failure](../first-failure.md)). Only the freeze of `sudo` without a delegated cgroup remains open. The client then takes the safe side: it never confirms the freeze. Asking the user's systemd for a scope would help where one runs, and was not tried.

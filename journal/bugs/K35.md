@@ -46,3 +46,23 @@ An earlier run of eight clusters, beside four pools and another test run on thos
 **A simulation seed, fixed by 398cd1c7.** At bc91a10b, `go run ./test/simulation --verbose --schedules 40 --seed 8` always finds a partial stop without a fault.
 The coordinator held a node's report for a log line, whose [entries had overtaken others](../log-quorums.md#overtaken-entries) and were repeated after 200 ms. [A replay with the fix](../intermittent-tests.md#further-seeds-of-the-simulation) confirms that.
 **Fixed** at 398cd1c7: a trace of that seed showed [overtaken entries](../log-quorums.md#overtaken-entries) waiting for that retransmission.
+
+**Five single failures on a loaded host.** Their logs were not kept. All runs below used four cores of a shared host.
+
+| Test | Attempts | Cause |
+|---|---|---|
+| `TestStormThatATreeWakesIsOneEpoch`, `TestStormWithoutAMarkerIsOneEpoch` | 0 of 20 runs failed alone, and 0 of 60 beside a syncing writer and 8 busy loops in one session. With a session for each of 12 loops, 32 of 32 failed. | Lack of CPU time: all 32 named the limit `time`, with rounds of tens of milliseconds. That is [K31](K31.md). The tests are unchanged, except that they print the timing, and need a quiet host. |
+| `TestLeaderWithFullWriteQueueIsReplaced` | 0 of 36 failed beside busy loops and the writer, and 0 of 6 while suspended for most of the time. Suspended for 2.5 s after each 0.3 s, 2 of 2 failed. | In those, 1,025 commands missed their common timeout of 30 s, which is unchanged. bbolt also ran `fsync` whenever the file of a follower grew, although the test disables syncing there; it no longer does. No defect of the product was found. |
+| `TestGeneratedNamesHaveTheValuesOfTheProgram` | 0 of 294 cases failed. Beside 24 busy loops, a case took up to 44 s instead of 2 to 5. | **Not reproduced.** Starvation could reach its timeout of 2 minutes. |
+| `TestCTestTestCanReturnToItsProcessGroup` | 0 of 50 runs failed beside busy loops and the writer. | **Not reproduced.** A wrong guess was that the group's leader has a pid in the range of the test, and so counts as its process until it is reaped. Its pid was always below 100. |
+
+**Checks that tolerate a stall.** The tests of a large message and of a pipeline no longer pass with a partial stop. The first fails unless it has seen a stall itself, and the second beyond three; otherwise they are expected failures of this bug.
+A storm that splits for `time` before 115 ms is an expected failure of K31, and still fails if it is earlier than the reported delay explains.
+
+**A full run at a load average of about 350** failed two tests. `TestDeadlockAmong300Commands` probably showed [a regression](move-from-a-node-with-free-slots.md), which is fixed.
+In `TestEvidenceOfFailures` with the signal freezer, a timed-out process was still alive when its build had ended. That was not reproduced. A node waits only a limited time for a killed process, which may explain it.
+In a new clone on two cores that other clusters shared, `TestStalledNodeJoinsTheStorm` and `TestStormWithoutAMarkerIsOneEpoch` failed, and the simulation exceeded Go's timeout of ten minutes.
+
+**Two full runs that overlapped,** at a load average of about 150, each failed one test. Neither is fixed.
+`TestSlowLinkCarriesAnUploadAndADownload` saw no notice about its download, which had succeeded. By reading, the notice needs a probe that is answered during the transfer, and probes wait behind it.
+With the race detector, the AddressSanitizer program of `TestStopsAndYieldsShortenNoTransfer` had not ended after two minutes of freezes by the signal freezer. That was not examined, so a hang is not ruled out.

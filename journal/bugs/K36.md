@@ -1,6 +1,6 @@
 # K36: checks with exemptions that hide bugs
 
-Ids: K36. Tier 1. Status: fixed. Earlier: partly fixed (the simulation misses two mutants, the fault suite allows 15 s, and tests on real processes refresh)
+Ids: K36. Tier 1. Status: fixed
 
 **Found by** the project's own journal.
 

@@ -6,6 +6,18 @@ Ids: K37. Tier 3. Status: partly fixed (the contradictions; the weaker promises 
 
 **Test.** Each open entry has the test of the bug that it names. `TestReleaseArchiveRunsAnExample` requires the changelog.
 
+Entries 1 and 2 have expected failures: `TestStopWhoseOnlyHitIsOnASilentNodeIsAnnouncedInTime`, `TestSuccessorAnnouncesItsStopInTimeBesideAFailedNode` and `TestThreadOfANodeThatDiesDuringAStopIsNoLongerShownAsStopped`.
+
+**Attempts.** Each ran in 8 seeds of the simulation, of which none fails without it.
+
+| Change | Result |
+|---|---|
+| A node is unreachable after 0.75 s instead of 2 s | All 8 failed, most with a partial stop without a fault. |
+| A successor waits 1 s for the lists of threads instead of 4.5 s | All 8 failed, with a stop that omits a live thread ([K1](K1.md)). |
+| A stop waits 230 ms for its only hit instead of 3 s | No seed changed, so none has that case. Not kept: the stop would lack its cause whenever that node is merely late, and its resume would stop the build again. |
+
+Not built: taking a closed connection for a death. It would be immediate for a killed process, but each reset of a connection would make a complete stop partial until a `refresh`.
+
 ## Weaker promises
 
 "Inherent" means that no system could keep the stronger promise. "Kept" means that one could, and gives the reason against it. An independent model checked the arguments, and showed that five entries were wholly or partly choices.

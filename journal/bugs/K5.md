@@ -1,6 +1,6 @@
 # K5: edits during a local command are missed, or count as its own output
 
-Ids: K5, K6. Tier 1. Status: equal to Ninja. Earlier: partly fixed (K5 is fixed. Of K6, a user's change of an output during a later local command is still kept if that command has no output file, if the next build has other targets, or if an earlier build has already changed that output)
+Ids: K5, K6. Tier 1. Status: equal to Ninja
 
 **Found by** the project's own audit ([hidden edits](../hidden-edits.md), [the engine](../ninja-engine.md)).
 

@@ -1,6 +1,6 @@
 # V10: four differences of a node that were seen once
 
-Ids: V10. Tier 1. Status: fixed for tests; open for the locks of other commands
+Ids: V10. Tier 1. Status: fixed, except for a lock through a new name
 
 **Found by** a tester of e8326789.
 
@@ -8,8 +8,10 @@ Ids: V10. Tier 1. Status: fixed for tests; open for the locks of other commands
 
 **Cause** (1) A node's files are copies, whose locks are their own. (2) An output that a compiler replaces is shown as absent, to save its upload. (3) The classifier cleans such a path, and so hid another file than the output. (4) See [bazel-action-sees-other-path](bazel-action-sees-other-path.md).
 
-**Fix** (1) A node reports the files on which a test has called `flock` or a locking `fcntl`. If one has a lock when the client verifies the run, the test runs there. (2) A command that tries to read such an output before it has replaced it runs on the client. No output is hidden after a `--remote` program in the same command. (3) Such a path is not hidden. No wrong result was reproduced for it, with `-MF` under Ninja and Make, or `-o` under Make.
+**Fix** (1) A node reports the files on which a test, a `--remote` program or an action has called `flock` or a locking `fcntl`, also in its 32-bit form. If one has a lock when the client verifies the run, the command runs there. An action with a platform property has asked for a node, and keeps the locks of that. (2) A command that tries to read such an output before it has replaced it runs on the client. No output is hidden after a `--remote` program in the same command. (3) Such a path is not hidden. No wrong result was reproduced for it, with `-MF` under Ninja and Make, or `-o` under Make.
 
-**Test** `TestLockOfAProcessOnTheClientIsVisibleToATest`, `TestCompilerFindsItsPreviousOutput`. There is none for (3). `TestLockOfTheClientIsVisibleToAnEdge` is an expected failure.
+**Open** A tester of the fix showed that a `--remote` program misses the lock of a file that it has renamed or linked, since locks are reported by path. No fix was tried.
 
-**Cost** A test's locking calls are intercepted. The locks of a `--remote` program, an action or a 32-bit test are still not compared.
+**Test** `TestLockOfTheClientIsVisibleThroughANewName` is an expected failure. `TestLockOfAProcessOnTheClientIsVisibleToATest`, `TestLockOfTheClientIsVisibleToAnEdgeOrAction`, `TestCompilerFindsItsPreviousOutput`. There is none for (3).
+
+**Cost** Their locking calls are intercepted, and a command that locks an existing file is not cached.

@@ -11,3 +11,5 @@ Ids: V2. Tier 1. Status: open (not reproduced)
 **Attempt.** Two runs at 8f8112b0, on three cores beside 24 busy loops and other tests, had no violation. The record of the first run is not available.
 
 **Test.** That test, under such load.
+
+**Second attempt.** At 51de7c29, two runs on four cores beside 32 busy loops, and three beside other tests at a load average of 300, had no violation. No expected failure can exist, since no run is known that shows the bug.

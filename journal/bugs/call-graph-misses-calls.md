@@ -12,7 +12,7 @@ It also lacked fields with computed names, a shadowed `spawn_thread`, and thread
 **Fix.** The default is reversed: a call may run any function value, unless it names a `def`, a loaded name, or a listed builtin or method that calls nothing. A thread is also a candidate if it spawns one.
 The tester's two cases split 6 and 8 of 8 storms before, and none afterwards.
 
-**Not covered.** A thread that cannot hit, and has yet to send or end, is not awaited, although it may wake one that hits. That hit can fall into the next stop.
+**Not covered at first.** A thread that cannot hit, and has yet to send or end, was not awaited, although it may wake one that hits. [Delivery rounds now follow it](indirect-storms-split.md).
 
 **Tried and removed.** Every sender was a candidate if some candidate receives, and every thread if one joins and can hit. The graph knows no receivers, so unrelated sleepers delayed stops again:
 all 16 simulation runs had a node coalesce for 4 to 22 ms, where 4 are allowed. In three programs in which such threads wake receivers, storms split about as often without that rule as in an older build: at most 2 of 8.

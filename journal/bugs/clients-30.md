@@ -1,6 +1,6 @@
 # clients-30: three file operations fail only on a node
 
-Ids: clients-30. Tier 2. Status: ended
+Ids: clients-30. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the clients.
 

@@ -1,6 +1,6 @@
 # clients-37: a test on a node neither saw nor wrote the user's TMPDIR
 
-Ids: clients-37. Tier 1. Status: fixed. Earlier: partly fixed (a test that uses the network of a node under `--label` leaves its temporary files there, and those of a failed test arrive under another path)
+Ids: clients-37. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the clients.
 

@@ -1,6 +1,6 @@
 # clients-43: good tests failed only on a node
 
-Ids: clients-43. Tier 1. Status: ended
+Ids: clients-43. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the clients.
 

@@ -1,6 +1,6 @@
 # clients-46: a local run with a changed command forgot the undeclared inputs
 
-Ids: clients-46. Tier 1. Status: fixed. Earlier: partly fixed (open for a changed command that cannot run on the pool)
+Ids: clients-46. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the clients.
 

@@ -1,6 +1,6 @@
 # clients-52: an edit during the regeneration of the manifest is never built
 
-Ids: clients-52. Tier 1. Status: equal to Ninja. Earlier: partly fixed (open for an in-source build, for a generator that declares only a stamp, and for edits during two consecutive regenerations)
+Ids: clients-52. Tier 1. Status: equal to Ninja
 
 **Found by** an independent model that tested the clients.
 

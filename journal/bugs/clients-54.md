@@ -1,5 +1,5 @@
 # clients-54: CMake's Fortran rules sent the text of an excluded source
-Ids: clients-54. Tier 1. Status: fixed. Earlier: partly fixed (open for a copy without line markers)
+Ids: clients-54. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the clients.
 

@@ -1,6 +1,6 @@
 # clients-8: A remote edge is not run again after three changes of directories that it has used or listed
 
-Ids: clients-8. Tier 1. Status: fixed. Earlier: partly fixed (open for listings in the build directory)
+Ids: clients-8. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the clients.
 

@@ -1,6 +1,6 @@
 # clients-9: after a local compilation, a header that hides one in the depfile was missed in five more cases
 
-Ids: clients-9. Tier 1. Status: equal to Ninja. Earlier: partly fixed (a directory outside the source tree that only a wrapper or a command substitution supplies)
+Ids: clients-9. Tier 1. Status: equal to Ninja
 
 **Found by** an independent model that tested the clients.
 

@@ -1,6 +1,6 @@
 # core-15: after a missed stop a node's sleeps stood still for as long as that stop
 
-Ids: core-15. Tier 2. Status: impossible. Earlier: partly fixed (for a thread that read the clock during the missed stop, `get_time_ms` stands still until the build clock has caught up)
+Ids: core-15. Tier 2. Status: impossible to fix (for a thread that read the clock during the missed stop, `get_time_ms` stands still until the build clock has caught up)
 
 **Found by** an independent model that tested stops, messages and logs.
 

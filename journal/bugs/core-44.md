@@ -1,6 +1,6 @@
 # core-44: after load balancing, a stopped thread's variables went backwards, or the thread could not be stopped for seconds
 
-Ids: core-44. Tier 1. Status: fixed. Earlier: partly fixed (no stack during a long replay)
+Ids: core-44. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the core.
 

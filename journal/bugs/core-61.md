@@ -1,6 +1,6 @@
 # core-61: recovered threads wait for memory reservations, and a stop stays partial
 
-Ids: core-61. Tier 2. Status: fixed. Earlier: partly fixed (unless a third of the heap limit is in use)
+Ids: core-61. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the core.
 

@@ -12,6 +12,6 @@ Ids: crash-in-handover-is-lost. Tier 3. Status: fixed
 
 The script now ends with its setup error "the command was killed before its crash": it triggers the crash after the freeze, when the process no longer runs. Its control, which crashes before the freeze, is unchanged.
 
-**Test.** `TestSuspendedCommandStaysFrozenAcrossTheThawOfItsGroup`. No test on real processes reaches the window, which no longer exists.
+**Test.** `TestSuspendedCommandStaysFrozenAcrossTheThawOfItsGroup`. `TestCrashDuringAHandoverStopsTheDebugger` (test/recovery) is the script's case and its control on real processes, with its check unchanged: a program that has crashed has stopped the debugger. Only its setup error is gone: if the program is killed before it can crash, the build must succeed.
 
 **Cost.** One freeze of the commands in each handover of a debugged build.

@@ -1,6 +1,6 @@
 # debugger-9: a native frame showed the text of another file
 
-Ids: debugger-9. Tier 1. Status: fixed. Earlier: partly fixed (a source that was changed, without moving its code, between its compilation and the link or copy of a program, if neither a Ninja log nor an object file records the compilation)
+Ids: debugger-9. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the debugger's clients.
 

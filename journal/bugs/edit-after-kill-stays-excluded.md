@@ -9,4 +9,4 @@ Ids: edit-after-kill-stays-excluded. Tier 3. Status: fixed without an excluded f
 
 **Fix.** The command is no reader if no withheld file existed at its start or exists now. The manual has the rest: if one exists, a surviving process may have copied it, and a new file at a tainted path looks like an editor's save of the old content.
 
-**Test.** `TestKillTaintsNothingWithoutAnExcludedFile` (internal/client/exclusion).
+**Test.** `TestKillTaintsNothingWithoutAnExcludedFile` (internal/client/exclusion). `TestSourceThatIsEditedAfterAKillIsSent` is an expected failure.

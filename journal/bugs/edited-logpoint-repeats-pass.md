@@ -8,6 +8,6 @@ Ids: edited-logpoint-repeats-pass. Tier 2. Status: fixed
 
 **Cause.** A recovered thread resumes at its last logged pass, and looks it up by the breakpoint's id, which an edit changes.
 
-**Fix.** A pass also counts as written if one of the logpoint's [earlier forms](edited-breakpoint-loses-hit.md) has written it. If the new form has a hit count, the recovered pass is still the first of its restarted count.
+**Fix.** A pass also counts as written if one of the logpoint's [earlier forms](edited-breakpoint-loses-hit.md) has written it. [A later fix](edited-breakpoint-counts-pass-twice.md) covers all kinds of edit.
 
 **Test.** `TestEditedLogpointShowsAPassOnceAfterACrash`.

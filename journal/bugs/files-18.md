@@ -1,6 +1,6 @@
 # files-18: after a killed build, a new file in a listed build directory is missed
 
-Ids: files-18. Tier 1. Status: equal to Ninja. Earlier: open (a case of clients-8)
+Ids: files-18. Tier 1. Status: equal to Ninja
 
 **Found by** an independent model that tested the fixes of Ninja builds.
 

@@ -1,6 +1,6 @@
 # files-21: with a compiler launcher, an object is rebuilt in every build
 
-Ids: files-21. Tier 3. Status: fixed. Earlier: partly fixed (open if the header's directory changes too)
+Ids: files-21. Tier 3. Status: fixed
 
 **Found by** an independent model that tested the fixes of Ninja builds.
 

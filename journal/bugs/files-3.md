@@ -1,6 +1,6 @@
 # files-3: an edge that changes its own input never becomes up to date
 
-Ids: files-3. Tier 3. Status: equal to Ninja. Earlier: partly fixed (a local command that gives an input new content every time runs in every build)
+Ids: files-3. Tier 3. Status: equal to Ninja
 
 **Found by** an independent model that tested the fix of [K5](K5.md).
 

@@ -1,5 +1,5 @@
 # files-34: a directory that cannot be listed keeps a project without rules off the pool
-Ids: files-34. Tier 3. Status: fixed. Earlier: partly fixed (open for the fallback itself)
+Ids: files-34. Tier 3. Status: fixed
 
 **Found by** an independent model that tested the fixes of exclusions.
 

@@ -1,5 +1,5 @@
 # files-35: an excluded directory counted against the limit of 100,000 entries
-Ids: files-35. Tier 3. Status: fixed. Earlier: partly fixed (open for a tree with an `.allstopignore` in or above its top directory)
+Ids: files-35. Tier 3. Status: fixed
 
 **Found by** an independent model that tested the fixes of exclusions.
 

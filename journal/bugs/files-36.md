@@ -1,5 +1,5 @@
 # files-36: preprocessed text was sent if its line markers were relative to another directory
-Ids: files-36. Tier 1. Status: fixed. Earlier: partly fixed (open if each such marker also names an unrelated file in the build directory)
+Ids: files-36. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the fixes of exclusions.
 

@@ -1,5 +1,5 @@
 # files-38: a stalled mount below an excluded link blocked the build
-Ids: files-38. Tier 2. Status: fixed. Earlier: partly fixed (open if an `.allstopignore` is in or above the top directory of the tree)
+Ids: files-38. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the fixes of exclusions.
 

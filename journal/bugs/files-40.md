@@ -1,5 +1,5 @@
 # files-40: a checkout in an excluded tree kept the project off the pool
-Ids: files-40. Tier 3. Status: reopened. Its fix and test went with [the leak that they had allowed](link-in-excluded-directory-is-sent.md).
+Ids: files-40. Tier 3. Status: required by the rules of exclusion. Its fix went with [the leak that they had allowed](link-in-excluded-directory-is-sent.md).
 
 **Found by** an independent model that tested the fixes of exclusions.
 
@@ -9,8 +9,8 @@ Ids: files-40. Tier 3. Status: reopened. Its fix and test went with [the leak th
 
 **Fix.** That of [files-38](files-38.md). In a tree that is still searched, such a rule cannot be told from that of files-32, which must apply.
 
-**Test.** `TestCheckoutInAnExcludedTreeDoesNotExcludeTheProject`, and the expected failure `TestCheckoutInAnExcludedTreeWithRulesDoesNotExcludeTheProject` (internal/client/userfiles).
+**Test.** No expected failure can exist, because `TestRulesAndLinksInAnExcludedDirectoryCount` (internal/client/userfiles) must assert the opposite.
 
 **Cost.** See files-38.
 
-**End.** Fixed by [the rules of exclusion](../exclusion.md); that entry names the test.
+**End.** Without the rule for the outer directory, the other rule withholds the link's target. Sending it with both would let an added rule release a file, which [the manual](../../docs/security.md#excluded-files) rules out.

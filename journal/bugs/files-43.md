@@ -1,5 +1,5 @@
 # files-43: a header that GCC precompiled in another directory was sent
-Ids: files-43. Tier 1. Status: fixed. Earlier: partly fixed (open if the relative path also names a file in the build directory, or the header is in a directory that the search for links does not enter)
+Ids: files-43. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the fixes of exclusions.
 

@@ -1,5 +1,5 @@
 # files-49: a link in an excluded directory excluded public files
-Ids: files-49. Tier 3. Status: reopened. Its fix and test went with [the leak that they had allowed](link-in-excluded-directory-is-sent.md).
+Ids: files-49. Tier 3. Status: required by the rules of exclusion. Its fix went with [the leak that they had allowed](link-in-excluded-directory-is-sent.md).
 
 **Found by** an independent model that tested the fixes of exclusions.
 
@@ -9,8 +9,8 @@ Ids: files-49. Tier 3. Status: reopened. Its fix and test went with [the leak th
 
 **Fix.** A rule that applies equally to the own path of the target is left out of the alias. For a target outside the directory of the rule it stays: the rule matches the path through the link, and excluding a directory above the link must not disable it (files-42).
 
-**Test.** `TestLinkInAnExcludedDirectoryDoesNotOverrideANegation`, and the expected failure `TestLinkInAnExcludedDirectoryDoesNotExcludeAnExternalLibrary` (internal/client/userfiles).
+**Test.** No expected failure can exist, because `TestLinkInAnExcludedDirectoryCountsAsElsewhere` and `TestLinkInAnExcludedDirectoryExcludesALibraryOnlyByAnotherRule` (internal/client/userfiles) must assert the opposite.
 
 **Cost.** A link for which rules remain is resolved twice in a pass.
 
-**End.** Fixed by [the rules of exclusion](../exclusion.md); that entry names the test.
+**End.** Without the rule for the outer directory, the other rule withholds the link's target. Sending it with both would let an added rule release a file, which [the manual](../../docs/security.md#excluded-files) rules out.

@@ -1,5 +1,5 @@
 # files-50: an excluded node_modules slowed each command with the number of rules
-Ids: files-50. Tier 3. Status: fixed. Earlier: partly fixed (still about twice as slow as b6c9d710)
+Ids: files-50. Tier 3. Status: fixed
 
 **Found by** an independent model that tested the fixes of exclusions.
 

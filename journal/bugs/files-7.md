@@ -1,6 +1,6 @@
 # files-7: After a build that removes its temporary directory, every later build fails
 
-Ids: files-7. Tier 2. Status: fixed. Earlier: partly fixed (outside the build directory, after a removal by Ninja or by a script)
+Ids: files-7. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the fixes of Ninja builds and test suites.
 

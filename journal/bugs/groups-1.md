@@ -1,6 +1,6 @@
 # groups-1: a stop stays partial after its client has slept
 
-Ids: groups-1. Tier 3. Status: ended
+Ids: groups-1. Tier 3. Status: no bug
 
 **Found by** the model that made stops outlast a sleep. An independent model reproduced it.
 

@@ -1,6 +1,6 @@
 # inlined-frame-has-locals-of-caller: an inlined frame has its caller's variables
 
-Ids: inlined-frame-has-locals-of-caller, inlined-namesake-has-locals-of-caller, inlined-closure-has-no-locals. Tier 1. Status: partly fixed (no wrong value, but no variables either)
+Ids: inlined-frame-has-locals-of-caller, inlined-namesake-has-locals-of-caller, inlined-closure-has-no-locals. Tier 1. Status: fixed (`Locals` is an explicit error where the site cannot move)
 
 **Found by** a tester of e8326789.
 
@@ -8,6 +8,8 @@ Ids: inlined-frame-has-locals-of-caller, inlined-namesake-has-locals-of-caller, 
 
 **Cause.** The site is the call's `DW_AT_entry_pc`, which can precede its ranges, so GDB has only the caller there. A frame of another function was accepted if its line was equal.
 
-**Fix.** The frames at the thread's address are counted from the outermost, so one that GDB lacks gives an explicit error. I first required equal names; a tester showed that `Inner::run` then still matched `Outer::run`, and that Rust's closures, which GDB spells differently, lost their variables. **Still open, as tier 3:** GDB stops a few instructions later, and has the variables. Moving the site there could miss calls or hit in each iteration of a loop, unless the code between is proved to be straight. Conditions and logpoints have the values.
+**Fix.** The frames at the thread's address are counted from the outermost, so one that GDB lacks gives an explicit error. I first required equal names; a tester showed that `Inner::run` then still matched `Outer::run`, and that Rust's closures, which GDB spells differently, lost their variables.
 
-**Test.** `TestFrameIsNeverTakenForAnotherAtItsAddress` in internal/debug/debugger.
+That left such a hit without variables. Its site now moves to the call's first own instruction, where GDB stops too, if that has the same passes and values: both addresses are in one basic block, the function has no indirect jump, no other statement of the call lies between, and its variables have the same locations. Otherwise the error stays, and conditions and logpoints have the values.
+
+**Test.** `TestFrameIsNeverTakenForAnotherAtItsAddress` in internal/debug/debugger, and `TestEntryOfAnInlinedCallHasItsLocals` in test/native.

@@ -15,4 +15,4 @@ A replay decodes it after the call, and positions in the log are step counts. So
 
 **Cost.** That decoding ends the thread's turn, so a breakpoint just after it can hit in the next epoch.
 
-**Left.** A retry that repeats an earlier attempt's `receive_message` still decodes the message after the call.
+**Retries.** One that repeated an earlier attempt's `receive_message` still decoded the message after the call. It now takes the same path: `TestStopIsCompleteWhileARepeatedLargeMessageIsDecoded`.

@@ -11,4 +11,4 @@ Ids: link-in-excluded-directory-is-sent. Tier 1. Status: fixed
 
 **Test.** `TestAddingARuleNeverReleasesAFile` (internal/client/userfiles). Four tests that required the release now require the opposite, or are deleted.
 
-**Cost.** A link in an excluded directory withholds what it would withhold elsewhere, so files-40 and -49 apply again. A link that a command creates there counts from the next build on.
+**Cost.** A link in an excluded directory withholds what it would withhold elsewhere, so files-40 and -49 apply again.

@@ -1,6 +1,6 @@
 # ninja-6: a new header or an altered output is not noticed
 
-Ids: ninja-6, ninja-11, ninja-12. Tier 1. Status: equal to Ninja. Earlier: partly fixed (of ninja-12: an alteration is still kept if Ninja has run a target without an output file since Allstop's last build, that target names or needs the output, and it or a reconfiguration has followed the alteration)
+Ids: ninja-6, ninja-11, ninja-12. Tier 1. Status: equal to Ninja
 
 **Found by** an independent model that tested Ninja builds.
 

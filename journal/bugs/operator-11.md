@@ -1,5 +1,5 @@
 # operator-11: disks had no pool identity
-Ids: operator-11, operator-2, operator-7. Tier 1. Status: fixed; impossible in one migration. Earlier: partly fixed (a directory without traces that is exchanged before its first upgraded start has nothing to check)
+Ids: operator-11, operator-2, operator-7. Tier 1. Status: partly fixed (`cluster up` adopts another pool's node directory from before 814fc310)
 
 **Found by** an independent model that tested the operator's tools.
 
@@ -45,3 +45,5 @@ Asking the other nodes for the same pins would decide more cases, but would refu
 **Reopened and ended.** `cluster up` had adopted any directory without a record. It now does so only in the one migration of a cluster from before pool ids: see [the limits of pools and stops](../undecidable-cases.md).
 
 **Checked by an independent model,** for the migration: see [the review](../review-of-watched-commands.md).
+
+**No expected failure.** The remaining case was examined again. A test that requires its refusal can never pass beside `TestLocalClusterWithoutPoolRecordsOpensWhole`, whose directories have the same content and must be adopted.

@@ -1,5 +1,5 @@
 # operator-21: the first controller split a grown pool with an old disk
-Ids: operator-21. Tier 1. Status: fixed; impossible without any contact. Earlier: partly fixed (while no other controller and no running node can reach it, it serves its old state)
+Ids: operator-21. Tier 1. Status: partly fixed (at a first contact, a controller with its disk from a pool of one is believed)
 
 **Found by** an independent model that tested the operator's tools.
 
@@ -30,3 +30,5 @@ Waiting for the nodes only moves the case: nodes that were off during the growth
 **End.** Impossible for reads without any contact. The controller accepts no build alone, and a restarted node now exposes it too. See [the declared history](../declared-pool-history.md).
 
 **Checked by an independent model.** The argument holds, also for builds if the only node that joins was off during the growth. A client that has seen the growth now refuses the controller: see [the limits of pools and stops](../undecidable-cases.md).
+
+**No expected failure.** The client gets the same answers as from a real pool of one, which it must accept, so no such test could ever pass.

@@ -1,5 +1,5 @@
 # operator-22: clients accepted a revoked controller
-Ids: operator-22. Tier 1. Status: fixed; impossible at a first contact. Earlier: partly fixed (a client or new node that has only the address of the revoked controller cannot know)
+Ids: operator-22. Tier 1. Status: partly fixed (at a first contact, a revoked controller is believed)
 
 **Found by** an independent model that tested the operator's tools.
 
@@ -30,3 +30,5 @@ The argument also does not cover two revoked controllers, or a second controller
 **End.** Impossible: a pool of one that is created anew with the same credentials looks the same. See [the declared history](../declared-pool-history.md).
 
 **Checked by an independent model.** The argument holds only for a first contact. Later ones are fixed: see [the limits of pools and stops](../undecidable-cases.md).
+
+**No expected failure.** The client gets the same answers as from a real pool of one, which it must accept, so no such test could ever pass.

@@ -1,5 +1,5 @@
 # operator-52: one full disk gave a successful build with a truncated output
-Ids: operator-52. Tier 1. Status: fixed; impossible for a thread with another tracer. Earlier: partly fixed (not if the command hides the error and either no measurement has found the disk full or it is a test that has used the network)
+Ids: operator-52. Tier 1. Status: partly fixed (a full disk can go unnoticed in a command that traces itself)
 
 **Found by** an independent model that tested disks, drains and access.
 

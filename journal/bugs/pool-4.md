@@ -1,5 +1,5 @@
 # pool-4: a restore reused build ids if the first node had not seen the lost builds
-Ids: pool-4. Tier 1. Status: fixed. Earlier: partly fixed (an id is reused if the file systems of the controllers and of every registered node that saw it are rolled back)
+Ids: pool-4. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the fix for [operator-4](operator-4.md).
 

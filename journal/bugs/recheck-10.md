@@ -1,6 +1,6 @@
 # recheck-10: tests that fail for root passed on nodes of another account
 
-Ids: recheck-10. Tier 1. Status: fixed. Earlier: partly fixed (a privileged call that Allstop does not find by name, such as `syscall(SYS_setgid, 1)`, still fails only on a node)
+Ids: recheck-10. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the fixes of test suites. It is a case of [clients-38](clients-38.md).
 

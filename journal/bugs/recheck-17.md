@@ -1,6 +1,6 @@
 # recheck-17: a good command fails if the disk is briefly full during each of its runs
 
-Ids: recheck-17. Tier 2. Status: fixed. Earlier: partly fixed (it still fails after four such runs, or if one ends while the disk is short and no other node can take it)
+Ids: recheck-17. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the fixes of test suites. It is a regression of 9f3278db.
 

@@ -1,6 +1,6 @@
 # recheck-18: a briefly full disk repeated a passed test that had used the network
 
-Ids: recheck-18. Tier 1. Status: fixed. Earlier: partly fixed (not if the test prints the text of ENOSPC, or if its thread moves)
+Ids: recheck-18. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the fixes of test suites. It is a regression of 9f3278db.
 

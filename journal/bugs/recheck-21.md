@@ -1,6 +1,6 @@
 # recheck-21: copies of failed tests' files filled TMPDIR and failed a good test
 
-Ids: recheck-21. Tier 2. Status: fixed. Earlier: partly fixed (copies of up to 256 MiB for each `allstop test` can still fill a small `TMPDIR`)
+Ids: recheck-21. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the fixes of test suites. It is a regression of 3b9fa594.
 

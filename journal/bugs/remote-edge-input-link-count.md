@@ -12,4 +12,12 @@ Ids: remote-edge-input-link-count. Tier 1. Status: fixed
 
 **Test** `TestInputsOfAnEdgeHaveOneLink`, under three kinds of account.
 
-**Cost** One copy of each such file that the program looks up; not measured. The layer keeps it for later commands, within a quarter of the cache's capacity.
+**Cost** One copy of each such file that the program looks up. The layer keeps it for later commands, within a quarter of the cache's capacity.
+Times in ms for `cat`, on three local nodes and four cores of a host with a load of 70 to 130, in three alternating runs:
+
+| Inputs | Run | Links | Copies |
+|---|---|---|---|
+| 1,000 files of 8 kB | First, with the upload | 2,179, 940, 1,662 | 2,089, 1,651, 1,330 |
+| | Median of the next 21 | 176, 172, 171 | 172, 191, 206 |
+| 4 files of 50 MiB | First, with the upload | 1,265, 1,113, 1,276 | 1,383, 1,348, 1,290 |
+| | Median of the next 21 | 30, 29, 28 | 37, 36, 41 |

@@ -1,6 +1,6 @@
 # stops-13: a sleep on a node that has resumed late ends early
 
-Ids: stops-13. Tier 1. Status: fixed. Earlier: partly fixed (the clock lags if no timely reading can be had)
+Ids: stops-13. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the build clock.
 

@@ -1,6 +1,6 @@
 # stops-18: a resume holds a node on a slow link, and a receive times out
 
-Ids: stops-18. Tier 2. Status: fixed. Earlier: partly fixed (a new delay at a resume holds the node for up to 1 s more)
+Ids: stops-18. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the fix of [stops-13](stops-13.md).
 

@@ -1,6 +1,6 @@
 # storage-2: one full disk fails or hangs builds although other nodes have room
 
-Ids: storage-2, storage-10, storage-12, storage-18, storage-21, K9. Tier 2. Status: fixed. Earlier: partly fixed (K9 is left)
+Ids: storage-2, storage-10, storage-12, storage-18, storage-21, K9. Tier 2. Status: fixed
 
 **Found by** an independent model that tested artifacts and recovery; K9 by the project's own tests
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -171,10 +172,37 @@ func TestEndpointOutlivesTheRemovalOfItsDirectory(t *testing.T) {
 	}
 }
 
+// The second action of each cluster has another input below the renamed directory.
 func TestActionWithAPropertyRenamesAnInputDirectory(t *testing.T) {
 	t.Parallel()
 	harness.SkipWithoutPrograms(t, "perl")
+	clusters := []*harness.Cluster{harness.BorrowCluster(t)}
+	if os.Geteuid() == 0 {
+		clusters = append(clusters, harness.StartPool(t, nil, slices.Repeat([][]string{{"--label", "os=linux"}}, 3)).Client, harness.StartUnprivilegedCluster(t))
+	}
+	const script = `set -e; echo new >tree/new; rm tree/data/100; modified=$(stat -c %y tree/data)
+(cd tree/data; ! mv ../data ../absent/data 2>/dev/null; cat 102 >/dev/null)
+perl -e 'rename q(tree), q(moved) or die $!; rename q(moved/data), q(data) or die $!'
+test ! -e tree; test "$modified" = "$(stat -c %y data)"; stat -c %a data; echo more >>data/101; echo >data/new; ls data | wc -l; cat moved/new moved/input; mv data/101 out`
+	for _, cluster := range clusters {
+		c, _ := startEndpoint(t, cluster)
+		for _, text := range []string{"first\n", "second\n"} {
+			tree := uploadInputs(c)
+			tree.Files[0].Digest = c.UploadContent(text)
+			root := &repb.Directory{Directories: []*repb.DirectoryNode{{Name: "tree", Digest: c.UploadMessage(tree)}}}
+			result := c.RequireResult(c.UploadAction(&repb.Action{Platform: linuxPlatform}, reapitest.NewScript(script, "moved", "out"), root)).Result
+			require.Equal(t, "755\n40\nnew\n"+text, c.ReadContent(result.StdoutDigest), c.ReadContent(result.StderrDigest))
+			require.Equal(t, "1more\n", c.ReadContent(result.OutputFiles[0].Digest))
+			require.Len(t, result.OutputDirectories, 1)
+		}
+	}
+}
+
+func TestActionWithAPropertyRenamesItsWorkingDirectory(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "perl")
 	c, _ := startEndpoint(t, harness.BorrowCluster(t))
-	result := c.RequireResult(c.UploadAction(&repb.Action{Platform: linuxPlatform}, reapitest.NewScript("perl -e 'rename q(data), q(moved) or print $!'"), uploadInputs(c))).Result
+	command := reapitest.NewScript("cd data; perl -e 'rename q(../data), q(../moved) or print $!'")
+	result := c.RequireResult(c.UploadAction(&repb.Action{Platform: linuxPlatform}, command, uploadInputs(c))).Result
 	knownbug.ExpectFailure(t, "action-renames-input-directory", "", c.ReadContent(result.StdoutDigest))
 }

@@ -134,12 +134,14 @@ func TestBazel(t *testing.T) {
 	require.NoError(t, setBreakpoint(dapclient.Object{"name": "get_answer"}))
 	source := dapclient.Object{"path": filepath.Join(w.directory, "main.cc")}
 	require.NoError(t, adapter.CallAdapter(ctx, "setBreakpoints", dapclient.Object{"source": source, "breakpoints": []dapclient.Object{{"line": 5}}}, nil))
-	for _, expected := range []string{"main.cc:5", "get_answer"} {
+	for _, expected := range [][2]string{{"main", "main.cc"}, {"get_answer", "answer.cc"}} {
 		require.NoError(t, adapter.ContinueBuild(ctx, thread.ID))
 		thread = waitForHit("//:passing_test TestRunner")
 		frames, err := adapter.GetStack(ctx, thread.ID)
 		require.NoError(t, err)
-		require.Contains(t, frames[0].Name, expected)
+		require.Equal(t, expected[0], frames[0].Name)
+		require.Equal(t, filepath.Join(w.directory, expected[1]), frames[0].Source.Path)
+		require.True(t, expected[0] != "main" || frames[0].Line == 5, frames[0])
 	}
 	require.NoError(t, bazel.Cancel())
 	require.Error(t, bazel.Wait())

@@ -31,8 +31,8 @@ const readerTests = `foreach(name configured.h copy0.h copy1.h copy2.h copy3.h)
 endforeach()
 `
 
-// runIn runs argv in the project's directory name. The program allstop has the pool, and local has none.
-func (p *project) runIn(name string, argv ...string) harness.Result {
+// newCommandIn returns argv in the project's directory name. The program allstop has the pool, and local has none.
+func (p *project) newCommandIn(name string, argv ...string) *exec.Cmd {
 	command := exec.Command(argv[0], argv[1:]...)
 	switch argv[0] {
 	case "allstop":
@@ -42,8 +42,12 @@ func (p *project) runIn(name string, argv ...string) harness.Result {
 	}
 	command.Dir, command.Env = p.getPath(name), append(command.Environ(), "XDG_CACHE_HOME="+p.getPath("../cache"), "IS_CLIENT=1", "MAKEFLAGS=")
 	p.Log(argv)
+	return command
+}
+
+func (p *project) runIn(name string, argv ...string) harness.Result {
 	defer waitForNewTimes()
-	return harness.RunCommand(p, command)
+	return harness.RunCommand(p, p.newCommandIn(name, argv...))
 }
 
 // Each seed derives copies with random tools, which may fail or be followed by a configuration, and then reads them with all front ends.

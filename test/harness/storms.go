@@ -10,6 +10,7 @@ import (
 
 	"allstop/internal/stop/epoch"
 	"allstop/test/dapclient"
+	"allstop/test/harness/knownbug"
 )
 
 // RequireSplitCause checks stopped, the first stop of a storm, which lacks some of the storm's hits. It must name a limit that only a
@@ -22,8 +23,13 @@ func RequireSplitCause(ctx context.Context, t *testing.T, client *dapclient.Clie
 	switch timing.CoalescingLimit {
 	case "clock", "recovery":
 	case "time":
-		minDuration := max(epoch.CoalescingTimeout-time.Duration(timing.LongestDelayNs), epoch.MinLimitedStopDuration)
-		require.GreaterOrEqual(t, stopped.Time.Sub(time.Unix(0, min(timing.FirstHitUnixNs, timing.OpenUnixNs))), minDuration)
+		duration := stopped.Time.Sub(time.Unix(0, min(timing.FirstHitUnixNs, timing.OpenUnixNs)))
+		// A subtest keeps the expected failure from skipping the caller's other checks.
+		t.Run("a split follows the timeout", func(t *testing.T) {
+			// The bug is that a delayed node ends coalescing early. Any other early split fails the test.
+			require.GreaterOrEqual(t, duration, max(epoch.CoalescingTimeout-time.Duration(timing.LongestDelayNs), epoch.MinLimitedStopDuration))
+			knownbug.AllowFailure(t, "K31", epoch.CoalescingTimeout, min(duration, epoch.CoalescingTimeout))
+		})
 	default:
 		require.Empty(t, timing.CoalescingLimit)
 		if !stopped.Complete {

@@ -32,7 +32,8 @@ func TestExcludedSourceReachesNeitherGDBNorAReport(t *testing.T) {
 		"main.c":         "int crash(void);\nint main(void) { return crash(); } // PUBLIC_MARKER\n",
 		"build.ninja":    compileAndRunRules + "build program: compile main.c licensed.c\n",
 	})
-	runScript(t, directory, "touch -d '1 minute ago' *.c; ninja program")
+	harness.AgeSourcesForNinja()
+	runScript(t, directory, "ninja program")
 	build := harness.DecodeJSON[dapclient.Build](t, cluster.RunAllstop("ninja", "-C", directory, "--json", "--remote", "program").Stdout).Build
 	output := cluster.RunAllstop("gdb", build, "result", "--", "-batch", "-ex", "up").RequireSuccess(t)
 	require.Contains(t, output, "PUBLIC_MARKER")

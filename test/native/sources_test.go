@@ -110,3 +110,23 @@ build result: check program
 		require.Equal(t, expectedCount, min(strings.Count(report, "// "), 1), report)
 	}
 }
+
+func TestSourceThatAnOlderFileHasReplacedIsNotShown(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "cc")
+	cluster := harness.BorrowCluster(t)
+	directory := writeFiles(t, map[string]string{
+		"main.c": "int main(void) { return *(volatile int *)0; } // original\n", "other.c": "// never compiled\n",
+		"build.ninja": "rule compile\n  command = cc -g $in -o $out\nrule check\n  command = ./program\nbuild program: compile main.c\nbuild result: check\ndefault result\n",
+	})
+	cluster.RunAllstop("ninja", "-C", directory, "program").RequireSuccess(t)
+	readFrame := func() string {
+		build := harness.DecodeJSON[dapclient.Build](t, cluster.RunAllstop("ninja", "-C", directory, "--json").Stdout).Build
+		return runDebugger(t, cluster, build, "frame 0\n")
+	}
+	require.Contains(t, readFrame(), "// original")
+	runScript(t, directory, "touch -d '1 hour ago' other.c && mv other.c main.c")
+	report := readFrame()
+	require.Contains(t, report, "main.c:1")
+	require.NotContains(t, report, "// ")
+}

@@ -6,17 +6,17 @@ import (
 	"allstop/test/harness"
 )
 
-// Two commands wait for each other, and only one slot has their label until a node joins. The build spawns nothing after that.
+// Three commands wait for each other, and only two slots have their label until a node joins. The build spawns nothing after that.
 func TestWaitingThreadMovesToANodeThatJoins(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	t.Parallel()
-	workerFlags := []string{"--slots", "1", "--label", "role=worker"}
+	workerFlags := []string{"--label", "role=worker"}
 	pool, directory := harness.StartPool(t, nil, [][]string{workerFlags, nil, nil}), harness.CreateSearchableDirectory(t)
 	build := pool.Client.SubmitProgram(`
 def wait_for_other(name):
-    run_command(["sh", "-c", 'cd "$0"; touch $1; until [ -e first -a -e second ]; do sleep 0.02; done', get_param("directory"), name])
+    run_command(["sh", "-c", 'cd "$0"; touch $1; until [ -e first -a -e second -a -e third ]; do sleep 0.02; done', get_param("directory"), name])
 def main():
-    threads = [spawn_thread(wait_for_other, name, labels = {"role": "worker"}) for name in ["first", "second"]]
+    threads = [spawn_thread(wait_for_other, name, labels = {"role": "worker"}) for name in ["first", "second", "third"]]
     print("spawned")
     for thread in threads:
         join_thread(thread)

@@ -59,6 +59,20 @@ func TestNodeThatCannotGiveAwayItsArtifactsExitsWithAnError(t *testing.T) {
 	t.Fatal("all nodes have exited with another code than 3")
 }
 
+func TestLeavingNodeTakesNoFailureOfTheOthersForAShutdown(t *testing.T) {
+	// A sync returns once both nodes have the artifact.
+	p := startHandoverPool(t, 2, "--leave-timeout", "3s")
+	p.requireResult(p.submitProgram("def main():\n    return sync_artifact(write_artifact('content')).size\n"), "7")
+	leaving := p.Nodes[0]
+	p.Nodes[1].KillProcess()
+	harness.WaitUntil(t, "the other node is dead", func() bool {
+		return strings.Count(p.Client.RunAllstop("nodes", "--json").RequireSuccess(t), `"dead"`) == 1
+	})
+	leaving.BeginDeparture()
+	require.Equal(t, 3, leaving.WaitForExitCode())
+	require.Contains(t, leaving.ReadLog(), "may have the last copies")
+}
+
 func TestDrainOfALeavingNodeIsAudited(t *testing.T) {
 	p := startHandoverPool(t, 4, "--leave-timeout", "1h")
 	build, node := p.submitWaitingCommand()
@@ -71,11 +85,7 @@ func TestDrainOfALeavingNodeIsAudited(t *testing.T) {
 	p.Client.WaitForBuild(build)
 }
 
-func TestLogOutlastsItsBackupsWhileNoNodeHasItsLabels(t *testing.T) {
-	t.Parallel()
-	pool := harness.StartPool(t, nil, [][]string{{"--label", "os=macos"}, nil, nil, nil})
-	p := handoverPool{pool, t, filepath.Join(harness.CreateSearchableDirectory(t), "release")}
-	build := p.submitProgram(`
+const labeledWorkerProgram = `
 def work():
     stamp = get_time_ms()
     print("started")
@@ -84,7 +94,13 @@ def work():
     return stamp <= get_time_ms()
 def main():
     return join_thread(spawn_thread(work, name = "work", labels = {"os": "macos"}))
-`)
+`
+
+func TestLogOutlastsItsBackupsWhileNoNodeHasItsLabels(t *testing.T) {
+	t.Parallel()
+	pool := harness.StartPool(t, nil, [][]string{{"--label", "os=macos"}, nil, nil, nil})
+	p := handoverPool{pool, t, filepath.Join(harness.CreateSearchableDirectory(t), "release")}
+	build := p.submitProgram(labeledWorkerProgram)
 	p.Client.WaitForLog(build, "started")
 	labeled, backups := p.Nodes[0], slices.Clone(p.Nodes[1:])
 	labeled.KillProcess()
@@ -98,6 +114,30 @@ def main():
 	labeled.StartProcess()
 	p.requireResult(build, "true")
 	require.Equal(t, 1, strings.Count(p.Client.RunAllstop("logs", build).RequireSuccess(t), "started"))
+}
+
+func TestLogWithoutAnOwnerSurvivesTwoNodes(t *testing.T) {
+	t.Parallel()
+	pool := harness.StartPool(t, nil, [][]string{{"--label", "os=macos"}, nil, nil, nil, nil})
+	p := handoverPool{pool, t, filepath.Join(harness.CreateSearchableDirectory(t), "release")}
+	build := p.submitProgram(labeledWorkerProgram)
+	p.Client.WaitForLog(build, "started")
+	labeled := p.Nodes[0]
+	labeled.KillProcess()
+	// The round that activates the copy of the worker's log, and any later one, says whether other logs are still being repaired.
+	repair := regexp.MustCompile(`(?s).*"shard":1,"generation":\d+,"from":"` + labeled.Name + `","to":"([^"]+)".*"recovering_count":0,"copying_count":0`)
+	var copierName string
+	harness.WaitUntil(t, "all logs are repaired", func() bool {
+		if match := repair.FindStringSubmatch(p.GetCoordinator(build).ReadLog()); match != nil {
+			copierName = match[1]
+		}
+		return copierName != ""
+	})
+	backups := slices.DeleteFunc(slices.Clone(p.Nodes[1:]), func(node *harness.Daemon) bool { return node.Name == copierName })
+	backups[0].KillProcess()
+	backups[1].KillProcess()
+	labeled.StartProcess()
+	p.requireResult(build, "true")
 }
 
 func TestSpawnFailsOnceTheLastNodeWithItsLabelsIsRemoved(t *testing.T) {

@@ -34,7 +34,8 @@ func TestSimulation(t *testing.T) {
 			"event: stopped, complete=true", "event: stopped, complete=false", "threads moved or recovered", "request: step",
 			"check: pending message", "check: variable", "check: synced artifact", "fault: kill", "builds",
 			"check: counted and logged pass", "check: outcome of a step", "fault: drain", "fault: departure", "check: revision of a handover", "check: stop beside a departure", "check: stop without a fault",
-			"check: frozen log", "check: timed wait across a stop", "check: failover beside a silent node", "check: stop in a pipeline", "check: stop in a storm",
+			"check: frozen log", "check: timed wait across a stop", "check: failover beside a silent node", "check: failover beside silent hits", "check: stop in a pipeline", "check: stop in a storm",
+			"check: stop in a spawns", "check: stop in a joins", "check: stop in a relayed joins", "check: stop in a messages",
 			"client calls", "fault: client: pause", "check: stop after a suspension of the client", "check: failure of a stop's coordinator and only node",
 		} {
 			assert.Positive(t, totals[key], "count of %q", key)
@@ -65,7 +66,7 @@ func TestSimulation(t *testing.T) {
 				totals[key] += count
 			}
 		})
-		for _, key := range []string{"check: same stop", "check: stop of over 32 shards", "fault: kill", "fault: drain", "fault: departure", "failovers"} {
+		for _, key := range []string{"check: same stop", "check: same passes after an edit", "check: stop of over 32 shards", "fault: kill", "fault: drain", "fault: departure", "failovers"} {
 			assert.Positive(t, totals[key], "count of %q", key)
 		}
 	})

@@ -175,6 +175,80 @@ def main(): join_thread(spawn_thread(count, labels = {"os": "linux"}))
 	require.Equal(t, 1, strings.Count(output, "message 1;"), output)
 }
 
+func TestEditedBreakpointSkipsEarlierPassesAfterACrash(t *testing.T) {
+	for name, test := range map[string]struct {
+		before, after dap.SourceBreakpoint
+		expected      string
+	}{
+		"hit count": {dap.SourceBreakpoint{HitCondition: "100"}, dap.SourceBreakpoint{HitCondition: "2"}, "5"},
+		"logpoint":  {dap.SourceBreakpoint{LogMessage: "pass {number}"}, dap.SourceBreakpoint{}, "4"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			// The message of the second breakpoint proves that the event log has the third pass.
+			marker := dap.SourceBreakpoint{LogMessage: "marker {number};"}
+			b := attachToProgram(t, `
+def count():
+    wait_for_file(START)
+    print("counting on", get_node().name)
+    for number in range(1, 7):
+        last_number = number  # break
+        if number == 3:
+            run_command(["sh", "-c", "until [ -e %s ]; do sleep 0.05; done" % NEXT])
+def main(): join_thread(spawn_thread(count, labels = {"os": "linux"}))
+`, test.before, marker)
+			b.waitForOutput("marker 3;")
+			b.cluster.KillMember(b.findPrintingNode("counting on"))
+			test.after.Line, marker.Line = b.breakpointLine, b.breakpointLine
+			require.NoError(t, b.SetBreakpoints(harness.NewContext(t), b.programPath, test.after, marker))
+			e2e.CreateFile(t, b.directory+"/next")
+			require.Equal(t, test.expected, b.evaluateInThread(b.waitForHit().ThreadId, "number"))
+		})
+	}
+}
+
+func TestHitOnSilentNodesIsNotShownAgainAfterAFailover(t *testing.T) {
+	b := attachToProgram(t, `
+def count():
+    wait_for_file(START)
+    for number in range(2):
+        last_number = number  # break
+def main(): join_thread(spawn_thread(count, labels = {"os": "linux"}))
+`, dap.SourceBreakpoint{})
+	first, coordinator := b.waitForHit(), b.findCoordinator()
+	require.Equal(t, "0", b.evaluateInThread(first.ThreadId, "number"))
+	signalNodes := func(signal syscall.Signal) {
+		for index := range 6 {
+			b.cluster.SendSignal(fmt.Sprint("node-", index), signal)
+		}
+	}
+	signalNodes(syscall.SIGSTOP)
+	b.cluster.KillMember(coordinator)
+	inherited := first
+	for inherited.Epoch == first.Epoch {
+		var err error
+		inherited, err = b.WaitForStop(harness.NewContext(t))
+		require.NoError(t, err)
+	}
+	require.Zero(t, inherited.HitCount)
+	require.NoError(t, b.ContinueBuild(harness.NewContext(t), first.ThreadId))
+	signalNodes(syscall.SIGCONT)
+	require.Equal(t, "1", b.evaluateInThread(b.waitForHit().ThreadId, "number"))
+}
+
+func TestSessionIsToldWhyASuccessorHasStoppedTheBuild(t *testing.T) {
+	b := attachToProgram(t, `
+def main():
+    wait_for_file(START)
+    print("waiting on", get_node().name)
+    sleep_ms(3600000)
+`)
+	node, coordinator := b.findPrintingNode("waiting on"), b.findCoordinator()
+	b.cluster.SendSignal(node, syscall.SIGSTOP)
+	defer b.cluster.SendSignal(node, syscall.SIGCONT)
+	b.cluster.KillMember(coordinator)
+	b.waitForOutput("no node of the build could tell its successor whether the build was stopped")
+}
+
 func TestAttachedSessionGetsTheLinesOfAFailover(t *testing.T) {
 	b := attachToProgram(t, `
 def main():

@@ -31,6 +31,19 @@ func pauseBuild(t *testing.T, cluster *harness.Cluster, build string) dapclient.
 
 // The commands have no effect outside the node, so nothing but the debugger needs their results to be replicated.
 func TestShownVariableSurvivesTheLossOfAnIsolatedNode(t *testing.T) {
+	// The cut stays, or the kernel would still deliver the records in the sockets of the killed node.
+	checkShownVariable(t, func(*harness.Pool, string) {})
+}
+
+func TestShownVariableSurvivesTheRestartOfAnIsolatedNode(t *testing.T) {
+	checkShownVariable(t, func(pool *harness.Pool, node string) {
+		pool.GetDaemon(node).StartProcess()
+		pool.Network.HealFaults()
+	})
+}
+
+// checkShownVariable kills the isolated node of main during a stop, and calls afterKill before the resume.
+func checkShownVariable(t *testing.T, afterKill func(pool *harness.Pool, node string)) {
 	t.Parallel()
 	pool, ctx := harness.StartNetworkPool(t, nil, make([][]string, 4)), harness.NewContext(t)
 	directory := t.TempDir()
@@ -67,8 +80,8 @@ def main():
 		require.NoError(t, err)
 	}
 	require.Len(t, shown, 38, "a UUID in quotes")
-	// The cut stays, or the kernel would still deliver the records in the sockets of the killed node.
 	pool.GetDaemon(node).KillProcess()
+	afterKill(pool, node)
 	e2e.CreateFile(t, filepath.Join(directory, "killed"))
 	pool.Client.RunAllstop("resume", build).RequireSuccess(t)
 	require.Contains(t, string(pool.Client.WaitForBuild(build).Result), shown)

@@ -9,6 +9,7 @@ import (
 	"allstop/internal/stop/epoch"
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
+	"allstop/test/harness/knownbug"
 )
 
 // Each delivery round adds a hit, so only the budget ends the rounds. When they ran until the deadline, 40 to 70% of the stops were partial.
@@ -46,4 +47,5 @@ def main():
 	}
 	require.Positive(t, roundCount)
 	require.LessOrEqual(t, stallCount, 3)
+	knownbug.AllowFailure(t, "K35", 0, stallCount)
 }

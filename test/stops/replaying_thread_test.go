@@ -70,15 +70,15 @@ def main():
 	}
 }
 
-// longReplaySource computes for seconds, and so does its replay. The message is its last call that completes.
+// longReplaySource computes for at least 2 s, and so does its replay. The count keeps that long if the first run was starved.
+// The message is its last call that completes.
 const longReplaySource = `
 def receive_text():
     text = receive_message()
     return text
 def work(parent):
     count = 0
-    while count < 12000000:
-        get_time_ms()
+    while get_time_ms() < 2000 or count < 12000000:
         for _ in range(100000): count += 1
     save_checkpoint()
     print("counted", count, get_node())
@@ -119,25 +119,9 @@ func requireWorkerLine(t *testing.T, snapshot dapclient.Snapshot, marker string)
 
 func TestStopIsCompleteDuringReplayToACheckpoint(t *testing.T) {
 	cluster, build, count := startLongReplay(t)
-	var snapshot dapclient.Snapshot
-	attempt := 1
-	// A pause that follows the replay rightly finds the thread after its checkpoint, where it must then stay. No pause may find it before.
-	harness.WaitUntil(t, "a pause precedes the end of the replay", func() bool {
-		cluster.RunAllstop("restart", build, "2").RequireSuccess(t)
-		attempt++
-		snapshot = cluster.PauseBuild(build)
-		worker := e2e.FindThread(t, snapshot, "work")
-		require.Equal(t, attempt, worker.Attempt)
-		if worker.Frames[len(worker.Frames)-1].Line <= dapclient.FindLine(longReplaySource, "save_checkpoint") {
-			return true
-		}
-		log := cluster.RunAllstop("logs", build).RequireSuccess(t)
-		runDebugger(t, cluster, build, "info locals") // This waits for the end of any replay.
-		require.Equal(t, worker, e2e.FindThread(t, cluster.InspectBuild(build), "work"))
-		require.Equal(t, log, cluster.RunAllstop("logs", build).RequireSuccess(t))
-		cluster.RunAllstop("resume", build).RequireSuccess(t)
-		return false
-	})
+	cluster.RunAllstop("restart", build, "2").RequireSuccess(t)
+	snapshot := cluster.PauseBuild(build)
+	require.Equal(t, 2, e2e.FindThread(t, snapshot, "work").Attempt)
 	requireWorkerLine(t, snapshot, "save_checkpoint")
 	harness.RequireInOrder(t, runDebugger(t, cluster, build, "print count", "next"), count, `print("counted"`)
 }

@@ -27,7 +27,7 @@ def main():
 `, nil)
 	stopped := s.RequireStop()
 	require.Equal(t, "breakpoint", stopped.Reason)
-	require.Equal(t, 63, stopped.HitCount)
+	require.Equal(t, 63, stopped.HitCount, "%+v", stopped.Timing)
 }
 
 // The first hit is that of a thread that no message has woken, so no node waits for a marker. A late marker has the same effect.
@@ -46,5 +46,6 @@ def main():
     sleep_ms(10)
     run_worker(peers, None, "x" * 300000)
 `, nil)
-	require.Equal(t, 4, s.RequireStop().HitCount)
+	stopped := s.RequireStop()
+	require.Equal(t, 4, stopped.HitCount, "%+v", stopped.Timing)
 }

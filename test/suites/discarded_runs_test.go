@@ -87,6 +87,14 @@ func TestRunAfterATimeoutOnANodeHasNoTracer(t *testing.T) {
 	require.Equal(t, map[string]string{"unit": "passed"}, statuses, log)
 }
 
+// A fixture begins on the client. Its timeout allows 60,000 stops.
+func TestTracerOfTheClientReleasesATestWithManySignals(t *testing.T) {
+	c := newComparison(t)
+	script := `trap : USR1; for index in $(seq 61000); do kill -USR1 $$; done; while read name value; do case $name in Tra*:) test $value = 0; exit; esac; done </proc/$$/status`
+	statuses, log := c.runOnPool(c.createCMakeProject("", "", scriptTest{name: "unit", script: script, properties: "TIMEOUT 60 FIXTURES_SETUP fixture"}))
+	require.Equal(t, map[string]string{"unit": "passed"}, statuses, log)
+}
+
 func TestLabelledTestWritesNoBytecode(t *testing.T) {
 	c := newComparison(t)
 	c.wrapper = append(c.wrapper, "env", "-u", "PYTHONDONTWRITEBYTECODE")

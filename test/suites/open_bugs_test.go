@@ -3,8 +3,6 @@
 package suites_test
 
 import (
-	"regexp"
-	"strings"
 	"testing"
 
 	"allstop/test/harness"
@@ -17,26 +15,4 @@ func TestInterceptionMakesNoLabelledTestTimeOut(t *testing.T) {
 	c := newComparison(t)
 	statuses, _ := c.runOnPool(c.createCMakeProject("", "", scriptTest{name: "unit", script: `exec perl -e 'stat "." for 0..1000000'`, properties: "TIMEOUT 3"}), "--label", "os=linux")
 	knownbug.AllowFailure(t, "repeat-times-out-good-test", "passed", statuses["unit"])
-}
-
-// The test takes about a second under ctest. A fixture begins on the client.
-func TestTracerOfTheClientMakesNoTestTimeOut(t *testing.T) {
-	harness.SkipWithoutPrograms(t, "perl")
-	c := newComparison(t)
-	const script = `exec perl -e '$SIG{USR1} = sub {}; kill USR1, $$ for 0..400000'`
-	statuses, _ := c.runOnPool(c.createCMakeProject("", "", scriptTest{name: "unit", script: script, properties: "TIMEOUT 3 FIXTURES_SETUP fixture"}))
-	knownbug.AllowFailure(t, "signals-time-out-good-test", "passed", statuses["unit"])
-}
-
-func TestStackOfAFailedTestIsThatOfItsLocation(t *testing.T) {
-	harness.SkipWithoutPrograms(t, "perl")
-	c := newComparison(t)
-	directory := c.createCMakeProject("", "", scriptTest{name: "unit", script: isOnNode + ` && exec perl -e 'kill ABRT, $$'; kill -ABRT $$`})
-	_, log := c.runOnPool(directory)
-	runOnBuild := func(command string, arguments ...string) harness.Result {
-		argv := []string{harness.GetBinary(), command, "--config", c.configPath, regexp.MustCompile(`b-\d+`).FindString(log)}
-		return harness.RunCommand(t, c.newCommand(directory, append(argv, arguments...)...))
-	}
-	isMixed := strings.Contains(runOnBuild("wait").Stderr, "on (client)") && strings.Contains(runOnBuild("inspect", "native", "unit").Stdout, "perl")
-	knownbug.AllowFailure(t, "V3", false, isMixed)
 }

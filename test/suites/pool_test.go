@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -98,7 +97,7 @@ func TestFailedTestKeepsTheSourcesOfItsFrames(t *testing.T) {
 	sourceDirectory := filepath.Dir(directory)
 	sourcePath := filepath.Join(sourceDirectory, "faulty.c")
 	require.NoError(t, os.WriteFile(sourcePath, []byte(faultyProgram), 0o644))
-	require.NoError(t, os.Chtimes(sourcePath, time.Time{}, time.Now().Add(-time.Minute)))
+	harness.AgeSourcesForNinja()
 	arguments := map[string]string{"absolute": `"$source"`, "relative": "../faulty.c", "mapped": "-ffile-prefix-map=" + filepath.Dir(sourceDirectory) + `=. "$source"`}
 	manifest := "source = " + sourcePath + "\nrule compile\n  command = cc -g $arguments -o $out\n"
 	for name := range arguments {

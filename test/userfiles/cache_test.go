@@ -159,6 +159,10 @@ func TestClockAndFileTimesAreNeverStale(t *testing.T) {
 			}
 		}
 	}
+	p.env = p.env[:1]
+	p.writeFiles(files{"src/script": "TZ=: cat ../src/date.c"})
+	require.Contains(t, p.runScript("sh SRC/script").reason, "TZ is set")
+	require.Contains(t, p.runScript("TZ=: cat SRC/date.c", func(config *userfiles.JobConfig) { config.IsRelocatable = true }).reason, "TZ is set")
 	p.env = append(p.env[:1], "TZ=UTC0")
 	require.Contains(t, p.runScript("cat SRC/date.c").reason, "TZ is set")
 	usesFileTimes := func(config *userfiles.JobConfig) { config.UsesFileTimes = true }

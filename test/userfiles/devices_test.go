@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"allstop/internal/base/pb"
 	"allstop/internal/client/userfiles"
 	"allstop/test/harness"
 )
@@ -37,10 +36,8 @@ test -O new/file; test -O SRC/input
 
 func requireOneDevice(t *testing.T, cluster *harness.Cluster) {
 	for user, adjust := range map[string]func(*userfiles.JobConfig){
-		"edge": func(*userfiles.JobConfig) {},
-		"action": func(config *userfiles.JobConfig) {
-			config.IsAction, config.ActionOptions = true, &pb.ActionOptions{UserId: uint32(os.Geteuid()), GroupId: uint32(os.Getegid())}
-		},
+		"edge":   func(*userfiles.JobConfig) {},
+		"action": setAction,
 	} {
 		p := newProject(t, cluster, user, files{"src/input": "text", "src/equal": "text", "src/directory/input": "other", "build/changed": "old"})
 		p.writeFiles(files{"script": strings.NewReplacer("SRC", p.getPath("src"), "FSTAT", strconv.Itoa(unix.SYS_FSTAT)).Replace(deviceScript)})

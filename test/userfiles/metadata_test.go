@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"allstop/internal/client/userfiles"
 	"allstop/test/harness"
 )
 
@@ -61,4 +62,25 @@ func TestTimeOfADirectoryWithOutputsIsTheClients(t *testing.T) {
 	require.Equal(t, "1100000000\n", o.output)
 	runOnHost(t, p.directory, "touch -d @1200000000 build/generated build")
 	require.Equal(t, "1200000000\n1200000000\n", p.runScript("stat -c%Y generated .").output)
+}
+
+// The first run leaves a result in the cache, which the later mode must invalidate.
+func TestEdgeThatMeetsSpecialModeBitsRunsOnTheClient(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, startCluster(t), "alice", files{"src/helper": "#!/bin/sh\n"})
+	p.requireLocalResult("stat --format=%a SRC/helper")
+	for _, script := range []string{"install -m 4755 SRC/helper new", "install -m 2755 SRC/helper new", "mkdir new; chmod g+s new", "chmod +t SRC"} {
+		require.Contains(t, p.runScript(script).FallbackReason, "which a node cannot send", script)
+	}
+	runOnHost(t, p.directory, "chmod u+s src/helper")
+	require.Contains(t, p.runScript("stat --format=%a SRC/helper").FallbackReason, "setuid")
+}
+
+// The client must not hash the neighbors of the target in its own /proc, among which pagemap has 256 GiB.
+func TestLinkIntoProcLeadsToThatOfTheCommand(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, startCluster(t), "alice", files{"src/name": "-> /proc/self/comm", "src/script": "cat ../src/name"})
+	p.requireLocalResult("sh SRC/script")
+	p.requireLocalResult("cat SRC/name", func(config *userfiles.JobConfig) { config.Inputs = []string{"../src/name"} })
+	require.False(t, p.server.CanSendFile("/proc/self/environ"))
 }

@@ -13,40 +13,65 @@ import (
 	"allstop/test/harness/knownbug"
 )
 
-func TestLockOfTheClientIsVisibleToAnEdge(t *testing.T) {
+func TestEdgeSeesTheStickyBitOfADirectory(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, startCluster(t), "alice", files{"src/shared/input": ""})
+	runOnHost(t, p.directory, "chmod 1755 src/shared")
+	o := p.runScript("stat --format=%a SRC/shared")
+	knownbug.ExpectFailure(t, "edge-drops-special-mode-bits", true, o.FallbackReason != "" || o.output == "1755\n")
+}
+
+func TestListingUnderATracerOfTheEdgeShowsTheInodeNumbersOfStat(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "cc", "strace")
+	p := newProject(t, startCluster(t), "alice", files{"src/tree/input": "", "src/entries.c": entrySource})
+	runOnHost(t, p.getPath("src"), "cc entries.c -o entries")
+	o := p.runScript("strace -o /dev/null SRC/entries SRC/tree")
+	require.Contains(t, o.output, "3 3\n", o.FallbackReason)
+	knownbug.ExpectFailure(t, "remote-edge-lists-other-inodes", "3 3\n", o.output)
+}
+
+func TestEdgeClearsTheStickyBitOfADirectory(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, startCluster(t), "alice", files{"src/shared/input": ""})
+	runOnHost(t, p.directory, "chmod 1755 src/shared")
+	o := p.runScript("chmod -t SRC/shared")
+	require.True(t, o.exitCode == 0 || o.FallbackReason != "", o.output)
+	knownbug.ExpectFailure(t, "edge-drops-special-mode-bits", true, o.FallbackReason != "" || len(o.Changes) > 0)
+}
+
+func TestLockOfTheClientIsVisibleThroughANewName(t *testing.T) {
 	t.Parallel()
 	harness.SkipWithoutPrograms(t, "flock")
-	p := newProject(t, startCluster(t), "alice", files{"src/lock": ""})
-	file, err := os.Open(p.getPath("src/lock"))
+	p := newProject(t, startCluster(t), "alice", files{"src/unused": "", "build/lock": ""})
+	file, err := os.Open(p.getPath("build/lock"))
 	require.NoError(t, err)
 	defer file.Close()
 	require.NoError(t, unix.Flock(int(file.Fd()), unix.LOCK_EX))
-	o := p.runScript("flock -n SRC/lock true")
+	p.writeFiles(files{"script": "mv lock renamed; flock -n renamed true; code=$?; mv renamed lock; exit $code"})
+	o := p.runScript("sh ../script")
 	knownbug.ExpectFailure(t, "V10", true, o.exitCode != 0 || o.FallbackReason != "")
 }
 
-// The script first outgrows its tmpfs, which has more than 1e9 blocks. tar makes the same comparison.
-func TestDirectoryChangesOnlyIfAnEdgeOnTheDiskChangesIt(t *testing.T) {
+// An action with a platform property fails for the reason for which this edge leaves the pool.
+func TestEdgeReplacesAnInputFileWithADirectory(t *testing.T) {
 	t.Parallel()
-	harness.SkipWithoutPrograms(t, "fallocate")
-	p := newProject(t, startCluster(t), "archiver", files{"src/tree/input": "text", "script": `
-for index in $(seq 600); do [ $(stat -f -c %b .) -gt 1000000000 ] || break; [ $index -gt 9 ] || fallocate -l 256M $(mktemp); sleep 0.1; done
-status=$(stat --format=%z ../src/tree); sleep 0.05; cat ../src/tree/input
-[ "$status" = "$(stat --format=%z ../src/tree)" ] || echo " changed"`})
-	o := p.runScript("sh ../script")
-	require.Empty(t, o.FallbackReason)
-	require.Contains(t, o.output, "text")
-	knownbug.ExpectFailure(t, "remote-edge-tar-directory", "text", o.output)
+	p := newProject(t, startCluster(t), "alice", files{"src/unused": "", "build/input": ""})
+	o := p.runScript("rm input && mkdir input && echo text >input/new")
+	knownbug.ExpectFailure(t, "action-replaces-file-with-directory", "", o.FallbackReason)
 }
 
-func TestDescriptorOfATaskHasTheDeviceOfItsFile(t *testing.T) {
+func TestParentOfARemovedDirectoryIsReachedThroughProc(t *testing.T) {
 	t.Parallel()
-	skipWithoutVolumes(t)
-	p := newProject(t, startCluster(t), "alice", files{
-		"src/input": "text", "script": `sh -c 'exec stat --dereference --format=%d /proc/self/task/$$/fd/0 ../src/input' <../src/input | uniq -c | awk '{ print $1 }'`,
-	})
-	o := p.runScript("sh ../script")
-	require.Empty(t, o.FallbackReason)
-	require.Contains(t, []string{"2\n", "1\n1\n"}, o.output)
-	knownbug.ExpectFailure(t, "task-descriptor-has-other-device", "2\n", o.output)
+	p := newProject(t, startCluster(t), "alice", files{"src/unused": "", "build/input": "text\n"})
+	o := p.runScript("mkdir removed && cd removed && rmdir ../removed && echo ready && cat /proc/self/cwd/../input")
+	require.Contains(t, o.output, "ready\n", o.FallbackReason)
+	knownbug.ExpectFailure(t, "parent-of-removed-directory", "ready\ntext\n", o.output)
+}
+
+func TestScriptThatComputesItsTimeZoneIsNotCached(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, startCluster(t), "alice", files{"src/date.c": "char *text = __DATE__;\n", "src/script": ": ${TZ:=:}; export TZ; cat ../src/date.c"})
+	require.Contains(t, p.runScript("sh SRC/script").output, "__DATE__")
+	knownbug.ExpectFailure(t, "time-macro-cached-with-inline-zone", false, p.runScript("sh SRC/script").isCached)
 }

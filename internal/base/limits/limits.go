@@ -33,7 +33,7 @@ const (
 	CommandVolumeSize = 2 << 30
 	// ShortageSeconds bounds how long a command that cannot move waits for the end of its node's shortage.
 	ShortageSeconds = 120
-	// BuildDiskSize bounds the files of one build's commands on a node whose disk is nearly full.
+	// BuildDiskSize bounds the files of one build's commands, and separately its artifacts, on a node whose disk is nearly full.
 	BuildDiskSize = 32 << 30
 	// ThreadDescriptionSize bounds the name and labels of a thread, which every stop reports.
 	ThreadDescriptionSize = 8 << 10

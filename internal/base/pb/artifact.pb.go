@@ -1123,9 +1123,13 @@ type ArtifactReplica struct {
 	// The receiver keeps an unsynced copy for one running build, and restores the other copies if they are lost.
 	IsBackup bool `protobuf:"varint,6,opt,name=is_backup,json=isBackup" json:"is_backup,omitempty"`
 	// The suitable nodes have refused the backup, so the receiver treats it as PERSIST_PURPOSE_REQUIRED_REPAIR.
-	IsLastResort  bool `protobuf:"varint,7,opt,name=is_last_resort,json=isLastResort" json:"is_last_resort,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsLastResort bool `protobuf:"varint,7,opt,name=is_last_resort,json=isLastResort" json:"is_last_resort,omitempty"`
+	// The receiver confirms only a copy that it already has, and otherwise fails with is_absent.
+	ForbidsTransfer bool `protobuf:"varint,8,opt,name=forbids_transfer,json=forbidsTransfer" json:"forbids_transfer,omitempty"`
+	// The receiver's copy may become the last one, so it reads that before it confirms, and replaces a damaged one.
+	RequiresVerification bool `protobuf:"varint,9,opt,name=requires_verification,json=requiresVerification" json:"requires_verification,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ArtifactReplica) Reset() {
@@ -1203,6 +1207,20 @@ func (x *ArtifactReplica) GetIsBackup() bool {
 func (x *ArtifactReplica) GetIsLastResort() bool {
 	if x != nil {
 		return x.IsLastResort
+	}
+	return false
+}
+
+func (x *ArtifactReplica) GetForbidsTransfer() bool {
+	if x != nil {
+		return x.ForbidsTransfer
+	}
+	return false
+}
+
+func (x *ArtifactReplica) GetRequiresVerification() bool {
+	if x != nil {
+		return x.RequiresVerification
 	}
 	return false
 }
@@ -1304,7 +1322,9 @@ type PersistFailure struct {
 	Lost    bool   `protobuf:"varint,2,opt,name=lost" json:"lost,omitempty"`
 	Message string `protobuf:"bytes,3,opt,name=message" json:"message,omitempty"`
 	// The node has not attempted the copy, because its PersistPurpose leaves too little space.
-	LacksSpace    bool `protobuf:"varint,4,opt,name=lacks_space,json=lacksSpace" json:"lacks_space,omitempty"`
+	LacksSpace bool `protobuf:"varint,4,opt,name=lacks_space,json=lacksSpace" json:"lacks_space,omitempty"`
+	// The node has no copy, and the replica has forbids_transfer.
+	IsAbsent      bool `protobuf:"varint,5,opt,name=is_absent,json=isAbsent" json:"is_absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1363,6 +1383,13 @@ func (x *PersistFailure) GetMessage() string {
 func (x *PersistFailure) GetLacksSpace() bool {
 	if x != nil {
 		return x.LacksSpace
+	}
+	return false
+}
+
+func (x *PersistFailure) GetIsAbsent() bool {
+	if x != nil {
+		return x.IsAbsent
 	}
 	return false
 }
@@ -1716,7 +1743,7 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x0fmissing_indexes\x18\x02 \x03(\rR\x0emissingIndexes\"\x7f\n" +
 	"\x0ePersistRequest\x127\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1b.allstop.v1.ArtifactReplicaR\breplicas\x124\n" +
-	"\apurpose\x18\x03 \x01(\x0e2\x1a.allstop.v1.PersistPurposeR\apurpose\"\x99\x02\n" +
+	"\apurpose\x18\x03 \x01(\x0e2\x1a.allstop.v1.PersistPurposeR\apurpose\"\xf9\x02\n" +
 	"\x0fArtifactReplica\x123\n" +
 	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x1b\n" +
 	"\tbuild_set\x18\x02 \x01(\fR\bbuildSet\x12\x1f\n" +
@@ -1725,18 +1752,21 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\vis_handover\x18\x05 \x01(\bR\n" +
 	"isHandover\x12\x1b\n" +
 	"\tis_backup\x18\x06 \x01(\bR\bisBackup\x12$\n" +
-	"\x0eis_last_resort\x18\a \x01(\bR\fisLastResort\"5\n" +
+	"\x0eis_last_resort\x18\a \x01(\bR\fisLastResort\x12)\n" +
+	"\x10forbids_transfer\x18\b \x01(\bR\x0fforbidsTransfer\x123\n" +
+	"\x15requires_verification\x18\t \x01(\bR\x14requiresVerification\"5\n" +
 	"\x14CheckDrainedResponse\x12\x1d\n" +
 	"\n" +
 	"is_drained\x18\x01 \x01(\bR\tisDrained\"I\n" +
 	"\x0fPersistResponse\x126\n" +
-	"\bfailures\x18\x01 \x03(\v2\x1a.allstop.v1.PersistFailureR\bfailures\"u\n" +
+	"\bfailures\x18\x01 \x03(\v2\x1a.allstop.v1.PersistFailureR\bfailures\"\x92\x01\n" +
 	"\x0ePersistFailure\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\bR\x04lost\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1f\n" +
 	"\vlacks_space\x18\x04 \x01(\bR\n" +
-	"lacksSpace\"h\n" +
+	"lacksSpace\x12\x1b\n" +
+	"\tis_absent\x18\x05 \x01(\bR\bisAbsent\"h\n" +
 	"\rUploadRequest\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\tR\buploadId\x12:\n" +
 	"\tartifacts\x18\x02 \x03(\v2\x1c.allstop.v1.UploadedArtifactR\tartifacts\"z\n" +

@@ -628,7 +628,9 @@ type AttachRequest struct {
 	Role   string `protobuf:"bytes,4,opt,name=role" json:"role,omitempty"`
 	Serial string `protobuf:"bytes,5,opt,name=serial" json:"serial,omitempty"`
 	// The controller sets it, as DebugSession.groups.
-	Groups        string `protobuf:"bytes,70,opt,name=groups" json:"groups,omitempty"`
+	Groups string `protobuf:"bytes,70,opt,name=groups" json:"groups,omitempty"`
+	// The hits that the session has received from its last complete stop on. A successor cannot learn them from silent nodes.
+	ShownHits     []*HitIdentity `protobuf:"bytes,81,rep,name=shown_hits,json=shownHits" json:"shown_hits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,6 +712,13 @@ func (x *AttachRequest) GetGroups() string {
 		return x.Groups
 	}
 	return ""
+}
+
+func (x *AttachRequest) GetShownHits() []*HitIdentity {
+	if x != nil {
+		return x.ShownHits
+	}
+	return nil
 }
 
 type DetachRequest struct {
@@ -1564,7 +1573,7 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\x15ConfirmMessageRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xb8\x01\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xf0\x01\n" +
 	"\rAttachRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x12\x12\n" +
@@ -1573,7 +1582,9 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"localCount\x12\x12\n" +
 	"\x04role\x18\x04 \x01(\tR\x04role\x12\x16\n" +
 	"\x06serial\x18\x05 \x01(\tR\x06serial\x12\x16\n" +
-	"\x06groups\x18F \x01(\tR\x06groups\"b\n" +
+	"\x06groups\x18F \x01(\tR\x06groups\x126\n" +
+	"\n" +
+	"shown_hits\x18Q \x03(\v2\x17.allstop.v1.HitIdentityR\tshownHits\"b\n" +
 	"\rDetachRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x12!\n" +
@@ -1695,18 +1706,19 @@ var file_allstop_v1_build_api_proto_goTypes = []any{
 	(*BuildEnd)(nil),               // 22: allstop.v1.BuildEnd
 	(*LogLine)(nil),                // 23: allstop.v1.LogLine
 	(*SpanBatch)(nil),              // 24: allstop.v1.SpanBatch
-	(*Snapshot)(nil),               // 25: allstop.v1.Snapshot
-	(*LogSegment)(nil),             // 26: allstop.v1.LogSegment
-	(*BreakpointStatus)(nil),       // 27: allstop.v1.BreakpointStatus
-	(*QueryResult)(nil),            // 28: allstop.v1.QueryResult
-	(*Breakpoint)(nil),             // 29: allstop.v1.Breakpoint
-	(StepKind)(0),                  // 30: allstop.v1.StepKind
-	(*NativeHit)(nil),              // 31: allstop.v1.NativeHit
-	(*PendingMessage)(nil),         // 32: allstop.v1.PendingMessage
-	(*Query)(nil),                  // 33: allstop.v1.Query
-	(*ThreadInfo)(nil),             // 34: allstop.v1.ThreadInfo
-	(*TraceSegment)(nil),           // 35: allstop.v1.TraceSegment
-	(*Program)(nil),                // 36: allstop.v1.Program
+	(*HitIdentity)(nil),            // 25: allstop.v1.HitIdentity
+	(*Snapshot)(nil),               // 26: allstop.v1.Snapshot
+	(*LogSegment)(nil),             // 27: allstop.v1.LogSegment
+	(*BreakpointStatus)(nil),       // 28: allstop.v1.BreakpointStatus
+	(*QueryResult)(nil),            // 29: allstop.v1.QueryResult
+	(*Breakpoint)(nil),             // 30: allstop.v1.Breakpoint
+	(StepKind)(0),                  // 31: allstop.v1.StepKind
+	(*NativeHit)(nil),              // 32: allstop.v1.NativeHit
+	(*PendingMessage)(nil),         // 33: allstop.v1.PendingMessage
+	(*Query)(nil),                  // 34: allstop.v1.Query
+	(*ThreadInfo)(nil),             // 35: allstop.v1.ThreadInfo
+	(*TraceSegment)(nil),           // 36: allstop.v1.TraceSegment
+	(*Program)(nil),                // 37: allstop.v1.Program
 }
 var file_allstop_v1_build_api_proto_depIdxs = []int32{
 	21, // 0: allstop.v1.BuildStatus.state:type_name -> allstop.v1.BuildState
@@ -1715,58 +1727,59 @@ var file_allstop_v1_build_api_proto_depIdxs = []int32{
 	23, // 3: allstop.v1.BuildProgress.lines:type_name -> allstop.v1.LogLine
 	2,  // 4: allstop.v1.BuildProgress.status:type_name -> allstop.v1.BuildStatus
 	24, // 5: allstop.v1.BuildProgress.spans:type_name -> allstop.v1.SpanBatch
-	25, // 6: allstop.v1.DebugEvent.stopped:type_name -> allstop.v1.Snapshot
-	26, // 7: allstop.v1.DebugEvent.logs:type_name -> allstop.v1.LogSegment
-	2,  // 8: allstop.v1.DebugEvent.ended:type_name -> allstop.v1.BuildStatus
-	27, // 9: allstop.v1.DebugEvent.breakpoint_status:type_name -> allstop.v1.BreakpointStatus
-	10, // 10: allstop.v1.DebugEvent.hit_locals:type_name -> allstop.v1.HitLocals
-	20, // 11: allstop.v1.DebugEvent.line_counts:type_name -> allstop.v1.DebugEvent.LineCountsEntry
-	28, // 12: allstop.v1.HitLocals.result:type_name -> allstop.v1.QueryResult
-	29, // 13: allstop.v1.SetBreakpointsRequest.breakpoints:type_name -> allstop.v1.Breakpoint
-	30, // 14: allstop.v1.ResumeRequest.step_kind:type_name -> allstop.v1.StepKind
-	31, // 15: allstop.v1.ResumeRequest.native_step:type_name -> allstop.v1.NativeHit
-	32, // 16: allstop.v1.MessageList.messages:type_name -> allstop.v1.PendingMessage
-	33, // 17: allstop.v1.QueryThreadRequest.query:type_name -> allstop.v1.Query
-	34, // 18: allstop.v1.ThreadList.threads:type_name -> allstop.v1.ThreadInfo
-	3,  // 19: allstop.v1.BuildService.WatchBuild:input_type -> allstop.v1.WatchBuildRequest
-	1,  // 20: allstop.v1.BuildService.KillBuild:input_type -> allstop.v1.BuildRequest
-	1,  // 21: allstop.v1.BuildService.GetTrace:input_type -> allstop.v1.BuildRequest
-	7,  // 22: allstop.v1.DebugService.Attach:input_type -> allstop.v1.AttachRequest
-	8,  // 23: allstop.v1.DebugService.Detach:input_type -> allstop.v1.DetachRequest
-	11, // 24: allstop.v1.DebugService.SetBreakpoints:input_type -> allstop.v1.SetBreakpointsRequest
-	5,  // 25: allstop.v1.DebugService.Start:input_type -> allstop.v1.SessionRequest
-	6,  // 26: allstop.v1.DebugService.ConfirmMessage:input_type -> allstop.v1.ConfirmMessageRequest
-	5,  // 27: allstop.v1.DebugService.Pause:input_type -> allstop.v1.SessionRequest
-	13, // 28: allstop.v1.DebugService.Resume:input_type -> allstop.v1.ResumeRequest
-	1,  // 29: allstop.v1.DebugService.GetSnapshot:input_type -> allstop.v1.BuildRequest
-	1,  // 30: allstop.v1.DebugService.Refresh:input_type -> allstop.v1.BuildRequest
-	14, // 31: allstop.v1.DebugService.ListMessages:input_type -> allstop.v1.ListMessagesRequest
-	16, // 32: allstop.v1.DebugService.QueryThread:input_type -> allstop.v1.QueryThreadRequest
-	17, // 33: allstop.v1.DebugService.RestartThread:input_type -> allstop.v1.RestartThreadRequest
-	1,  // 34: allstop.v1.DebugService.ListThreads:input_type -> allstop.v1.BuildRequest
-	1,  // 35: allstop.v1.DebugService.GetProgram:input_type -> allstop.v1.BuildRequest
-	4,  // 36: allstop.v1.BuildService.WatchBuild:output_type -> allstop.v1.BuildProgress
-	2,  // 37: allstop.v1.BuildService.KillBuild:output_type -> allstop.v1.BuildStatus
-	35, // 38: allstop.v1.BuildService.GetTrace:output_type -> allstop.v1.TraceSegment
-	9,  // 39: allstop.v1.DebugService.Attach:output_type -> allstop.v1.DebugEvent
-	0,  // 40: allstop.v1.DebugService.Detach:output_type -> allstop.v1.Empty
-	12, // 41: allstop.v1.DebugService.SetBreakpoints:output_type -> allstop.v1.SetBreakpointsResponse
-	0,  // 42: allstop.v1.DebugService.Start:output_type -> allstop.v1.Empty
-	0,  // 43: allstop.v1.DebugService.ConfirmMessage:output_type -> allstop.v1.Empty
-	25, // 44: allstop.v1.DebugService.Pause:output_type -> allstop.v1.Snapshot
-	0,  // 45: allstop.v1.DebugService.Resume:output_type -> allstop.v1.Empty
-	25, // 46: allstop.v1.DebugService.GetSnapshot:output_type -> allstop.v1.Snapshot
-	25, // 47: allstop.v1.DebugService.Refresh:output_type -> allstop.v1.Snapshot
-	15, // 48: allstop.v1.DebugService.ListMessages:output_type -> allstop.v1.MessageList
-	28, // 49: allstop.v1.DebugService.QueryThread:output_type -> allstop.v1.QueryResult
-	0,  // 50: allstop.v1.DebugService.RestartThread:output_type -> allstop.v1.Empty
-	18, // 51: allstop.v1.DebugService.ListThreads:output_type -> allstop.v1.ThreadList
-	36, // 52: allstop.v1.DebugService.GetProgram:output_type -> allstop.v1.Program
-	36, // [36:53] is the sub-list for method output_type
-	19, // [19:36] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	25, // 6: allstop.v1.AttachRequest.shown_hits:type_name -> allstop.v1.HitIdentity
+	26, // 7: allstop.v1.DebugEvent.stopped:type_name -> allstop.v1.Snapshot
+	27, // 8: allstop.v1.DebugEvent.logs:type_name -> allstop.v1.LogSegment
+	2,  // 9: allstop.v1.DebugEvent.ended:type_name -> allstop.v1.BuildStatus
+	28, // 10: allstop.v1.DebugEvent.breakpoint_status:type_name -> allstop.v1.BreakpointStatus
+	10, // 11: allstop.v1.DebugEvent.hit_locals:type_name -> allstop.v1.HitLocals
+	20, // 12: allstop.v1.DebugEvent.line_counts:type_name -> allstop.v1.DebugEvent.LineCountsEntry
+	29, // 13: allstop.v1.HitLocals.result:type_name -> allstop.v1.QueryResult
+	30, // 14: allstop.v1.SetBreakpointsRequest.breakpoints:type_name -> allstop.v1.Breakpoint
+	31, // 15: allstop.v1.ResumeRequest.step_kind:type_name -> allstop.v1.StepKind
+	32, // 16: allstop.v1.ResumeRequest.native_step:type_name -> allstop.v1.NativeHit
+	33, // 17: allstop.v1.MessageList.messages:type_name -> allstop.v1.PendingMessage
+	34, // 18: allstop.v1.QueryThreadRequest.query:type_name -> allstop.v1.Query
+	35, // 19: allstop.v1.ThreadList.threads:type_name -> allstop.v1.ThreadInfo
+	3,  // 20: allstop.v1.BuildService.WatchBuild:input_type -> allstop.v1.WatchBuildRequest
+	1,  // 21: allstop.v1.BuildService.KillBuild:input_type -> allstop.v1.BuildRequest
+	1,  // 22: allstop.v1.BuildService.GetTrace:input_type -> allstop.v1.BuildRequest
+	7,  // 23: allstop.v1.DebugService.Attach:input_type -> allstop.v1.AttachRequest
+	8,  // 24: allstop.v1.DebugService.Detach:input_type -> allstop.v1.DetachRequest
+	11, // 25: allstop.v1.DebugService.SetBreakpoints:input_type -> allstop.v1.SetBreakpointsRequest
+	5,  // 26: allstop.v1.DebugService.Start:input_type -> allstop.v1.SessionRequest
+	6,  // 27: allstop.v1.DebugService.ConfirmMessage:input_type -> allstop.v1.ConfirmMessageRequest
+	5,  // 28: allstop.v1.DebugService.Pause:input_type -> allstop.v1.SessionRequest
+	13, // 29: allstop.v1.DebugService.Resume:input_type -> allstop.v1.ResumeRequest
+	1,  // 30: allstop.v1.DebugService.GetSnapshot:input_type -> allstop.v1.BuildRequest
+	1,  // 31: allstop.v1.DebugService.Refresh:input_type -> allstop.v1.BuildRequest
+	14, // 32: allstop.v1.DebugService.ListMessages:input_type -> allstop.v1.ListMessagesRequest
+	16, // 33: allstop.v1.DebugService.QueryThread:input_type -> allstop.v1.QueryThreadRequest
+	17, // 34: allstop.v1.DebugService.RestartThread:input_type -> allstop.v1.RestartThreadRequest
+	1,  // 35: allstop.v1.DebugService.ListThreads:input_type -> allstop.v1.BuildRequest
+	1,  // 36: allstop.v1.DebugService.GetProgram:input_type -> allstop.v1.BuildRequest
+	4,  // 37: allstop.v1.BuildService.WatchBuild:output_type -> allstop.v1.BuildProgress
+	2,  // 38: allstop.v1.BuildService.KillBuild:output_type -> allstop.v1.BuildStatus
+	36, // 39: allstop.v1.BuildService.GetTrace:output_type -> allstop.v1.TraceSegment
+	9,  // 40: allstop.v1.DebugService.Attach:output_type -> allstop.v1.DebugEvent
+	0,  // 41: allstop.v1.DebugService.Detach:output_type -> allstop.v1.Empty
+	12, // 42: allstop.v1.DebugService.SetBreakpoints:output_type -> allstop.v1.SetBreakpointsResponse
+	0,  // 43: allstop.v1.DebugService.Start:output_type -> allstop.v1.Empty
+	0,  // 44: allstop.v1.DebugService.ConfirmMessage:output_type -> allstop.v1.Empty
+	26, // 45: allstop.v1.DebugService.Pause:output_type -> allstop.v1.Snapshot
+	0,  // 46: allstop.v1.DebugService.Resume:output_type -> allstop.v1.Empty
+	26, // 47: allstop.v1.DebugService.GetSnapshot:output_type -> allstop.v1.Snapshot
+	26, // 48: allstop.v1.DebugService.Refresh:output_type -> allstop.v1.Snapshot
+	15, // 49: allstop.v1.DebugService.ListMessages:output_type -> allstop.v1.MessageList
+	29, // 50: allstop.v1.DebugService.QueryThread:output_type -> allstop.v1.QueryResult
+	0,  // 51: allstop.v1.DebugService.RestartThread:output_type -> allstop.v1.Empty
+	18, // 52: allstop.v1.DebugService.ListThreads:output_type -> allstop.v1.ThreadList
+	37, // 53: allstop.v1.DebugService.GetProgram:output_type -> allstop.v1.Program
+	37, // [37:54] is the sub-list for method output_type
+	20, // [20:37] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_build_api_proto_init() }

@@ -610,6 +610,20 @@ func (m *AttachRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ShownHits) > 0 {
+		for iNdEx := len(m.ShownHits) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ShownHits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
 	if m.LocalCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LocalCount))
 		i--
@@ -1666,6 +1680,12 @@ func (m *AttachRequest) SizeVT() (n int) {
 	}
 	if m.LocalCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LocalCount))
+	}
+	if len(m.ShownHits) > 0 {
+		for _, e := range m.ShownHits {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3684,6 +3704,40 @@ func (m *AttachRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShownHits", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ShownHits = append(m.ShownHits, &HitIdentity{})
+			if err := m.ShownHits[len(m.ShownHits)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

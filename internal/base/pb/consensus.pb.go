@@ -157,8 +157,9 @@ type RaftStatus struct {
 	History *PoolHistory `protobuf:"bytes,7,opt,name=history" json:"history,omitempty"`
 	// The member has completed the fence that follows its start.
 	Fenced bool `protobuf:"varint,8,opt,name=fenced" json:"fenced,omitempty"`
-	// An operator has declared that the member's directory was restored, and it has committed no marker since.
-	IsRestored bool `protobuf:"varint,12,opt,name=is_restored,json=isRestored" json:"is_restored,omitempty"`
+	// If an operator has declared that the member's directory was restored, and it has committed no marker since: the last
+	// index of the restored log, and otherwise 0. It identifies the restore, since every later backup has a longer log.
+	RestoredIndex uint64 `protobuf:"varint,22,opt,name=restored_index,json=restoredIndex" json:"restored_index,omitempty"`
 	// The member's process started with a log.
 	HasEarlierState bool `protobuf:"varint,20,opt,name=has_earlier_state,json=hasEarlierState" json:"has_earlier_state,omitempty"`
 	// The wall clock of the member.
@@ -257,11 +258,11 @@ func (x *RaftStatus) GetFenced() bool {
 	return false
 }
 
-func (x *RaftStatus) GetIsRestored() bool {
+func (x *RaftStatus) GetRestoredIndex() uint64 {
 	if x != nil {
-		return x.IsRestored
+		return x.RestoredIndex
 	}
-	return false
+	return 0
 }
 
 func (x *RaftStatus) GetHasEarlierState() bool {
@@ -657,7 +658,7 @@ const file_allstop_v1_consensus_proto_rawDesc = "" +
 	"fence_term\x18\x02 \x01(\x04H\x00R\tfenceTerm\x120\n" +
 	"\x06sender\x18\x03 \x01(\v2\x16.allstop.v1.RaftMemberH\x00R\x06sender\x12\x18\n" +
 	"\x06backup\x18\x04 \x01(\fH\x00R\x06backupB\x06\n" +
-	"\x04kind\"\xef\x03\n" +
+	"\x04kind\"\xf5\x03\n" +
 	"\n" +
 	"RaftStatus\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\"\n" +
@@ -667,9 +668,8 @@ const file_allstop_v1_consensus_proto_rawDesc = "" +
 	"\x05ready\x18\x05 \x01(\bR\x05ready\x12C\n" +
 	"\rconfiguration\x18\x06 \x01(\v2\x1d.allstop.v1.RaftConfigurationR\rconfiguration\x121\n" +
 	"\ahistory\x18\a \x01(\v2\x17.allstop.v1.PoolHistoryR\ahistory\x12\x16\n" +
-	"\x06fenced\x18\b \x01(\bR\x06fenced\x12\x1f\n" +
-	"\vis_restored\x18\f \x01(\bR\n" +
-	"isRestored\x12*\n" +
+	"\x06fenced\x18\b \x01(\bR\x06fenced\x12%\n" +
+	"\x0erestored_index\x18\x16 \x01(\x04R\rrestoredIndex\x12*\n" +
 	"\x11has_earlier_state\x18\x14 \x01(\bR\x0fhasEarlierState\x12 \n" +
 	"\ftime_unix_ms\x18\x0f \x01(\x03R\n" +
 	"timeUnixMs\x12<\n" +

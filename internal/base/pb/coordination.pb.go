@@ -74,6 +74,65 @@ func (LastLinesSource) EnumDescriptor() ([]byte, []int) {
 	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{0}
 }
 
+type MoveStep int32
+
+const (
+	MoveStep_MOVE_STEP_UNSPECIFIED MoveStep = 0
+	// The node of to_shard reserves a free slot and answers with MOVE, or it answers with REFUSE.
+	MoveStep_MOVE_STEP_RESERVE MoveStep = 1
+	// The node of from_shard moves its movable thread that is next in line for a slot. Without one, it answers with RELEASE.
+	MoveStep_MOVE_STEP_MOVE MoveStep = 2
+	// The node of to_shard ends the reservation.
+	MoveStep_MOVE_STEP_RELEASE MoveStep = 3
+	// Only for the coordinator.
+	MoveStep_MOVE_STEP_REFUSE MoveStep = 4
+)
+
+// Enum value maps for MoveStep.
+var (
+	MoveStep_name = map[int32]string{
+		0: "MOVE_STEP_UNSPECIFIED",
+		1: "MOVE_STEP_RESERVE",
+		2: "MOVE_STEP_MOVE",
+		3: "MOVE_STEP_RELEASE",
+		4: "MOVE_STEP_REFUSE",
+	}
+	MoveStep_value = map[string]int32{
+		"MOVE_STEP_UNSPECIFIED": 0,
+		"MOVE_STEP_RESERVE":     1,
+		"MOVE_STEP_MOVE":        2,
+		"MOVE_STEP_RELEASE":     3,
+		"MOVE_STEP_REFUSE":      4,
+	}
+)
+
+func (x MoveStep) Enum() *MoveStep {
+	p := new(MoveStep)
+	*p = x
+	return p
+}
+
+func (x MoveStep) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MoveStep) Descriptor() protoreflect.EnumDescriptor {
+	return file_allstop_v1_coordination_proto_enumTypes[1].Descriptor()
+}
+
+func (MoveStep) Type() protoreflect.EnumType {
+	return &file_allstop_v1_coordination_proto_enumTypes[1]
+}
+
+func (x MoveStep) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MoveStep.Descriptor instead.
+func (MoveStep) EnumDescriptor() ([]byte, []int) {
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{1}
+}
+
 // NodeFrame goes from a node to a build's coordinator. Fields 3 to 9 use the control link, the others the bulk link.
 type NodeFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -957,8 +1016,8 @@ type Assignment struct {
 	RevokeShards bool `protobuf:"varint,3,opt,name=revoke_shards,json=revokeShards" json:"revoke_shards,omitempty"`
 	// The receiver is to start or activate another generation of a shard, whose threads wait for that.
 	IsUrgent bool `protobuf:"varint,4,opt,name=is_urgent,json=isUrgent" json:"is_urgent,omitempty"`
-	// The sequence of the coordinator's last directive to any node. A shard that is handed over to the receiver starts only
-	// after a later one, because the receiver's gate may be in the state of a time when it was no member.
+	// The sequence of the coordinator's last directive to any node, as of the last time that the receiver became the owner of a shard.
+	// A shard starts only after a later one, because the receiver's gate may have missed a stop or a change of breakpoints.
 	// It is 0 while the build waits for its start: no gate has been open, and no directive would follow.
 	DirectiveSequence uint64 `protobuf:"varint,5,opt,name=directive_sequence,json=directiveSequence" json:"directive_sequence,omitempty"`
 	// That of BuildOptions.
@@ -1213,7 +1272,9 @@ type SlotStatus struct {
 	// For each shard, the number of its threads that wait for a slot and can move.
 	MovableCounts map[uint32]uint32 `protobuf:"bytes,2,rep,name=movable_counts,json=movableCounts" json:"movable_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The highest CommandView.priority among those threads.
-	MaxPriority   uint32 `protobuf:"varint,3,opt,name=max_priority,json=maxPriority" json:"max_priority,omitempty"`
+	MaxPriority uint32 `protobuf:"varint,3,opt,name=max_priority,json=maxPriority" json:"max_priority,omitempty"`
+	// The node's answers to the orders since its last status, each with its next step.
+	Answers       []*MoveOrder `protobuf:"bytes,4,rep,name=answers" json:"answers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1269,11 +1330,20 @@ func (x *SlotStatus) GetMaxPriority() uint32 {
 	return 0
 }
 
-// MoveOrder moves the movable thread of from_shard that is next in line for a slot, if there still is one.
+func (x *SlotStatus) GetAnswers() []*MoveOrder {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+// MoveOrder is one step in the move of a thread that waits for a slot. A thread moves only once, and the coordinators of all builds
+// see the same free slots, with a delay. So the node of to_shard confirms the slot first.
 type MoveOrder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromShard     uint32                 `protobuf:"varint,1,opt,name=from_shard,json=fromShard" json:"from_shard,omitempty"`
 	ToShard       uint32                 `protobuf:"varint,2,opt,name=to_shard,json=toShard" json:"to_shard,omitempty"`
+	Step          MoveStep               `protobuf:"varint,3,opt,name=step,enum=allstop.v1.MoveStep" json:"step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1320,6 +1390,13 @@ func (x *MoveOrder) GetToShard() uint32 {
 		return x.ToShard
 	}
 	return 0
+}
+
+func (x *MoveOrder) GetStep() MoveStep {
+	if x != nil {
+		return x.Step
+	}
+	return MoveStep_MOVE_STEP_UNSPECIFIED
 }
 
 // LogAcknowledgement lets a shard discard the log lines or spans that the coordinator has saved.
@@ -1960,20 +2037,22 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x0ffirst_thread_id\x18\x02 \x01(\rR\rfirstThreadId\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x18\n" +
-	"\arefusal\x18\x05 \x01(\tR\arefusal\"\xf9\x01\n" +
+	"\arefusal\x18\x05 \x01(\tR\arefusal\"\xaa\x02\n" +
 	"\n" +
 	"SlotStatus\x124\n" +
 	"\n" +
 	"free_slots\x18\x01 \x01(\v2\x15.allstop.v1.FreeSlotsR\tfreeSlots\x12P\n" +
 	"\x0emovable_counts\x18\x02 \x03(\v2).allstop.v1.SlotStatus.MovableCountsEntryR\rmovableCounts\x12!\n" +
-	"\fmax_priority\x18\x03 \x01(\rR\vmaxPriority\x1a@\n" +
+	"\fmax_priority\x18\x03 \x01(\rR\vmaxPriority\x12/\n" +
+	"\aanswers\x18\x04 \x03(\v2\x15.allstop.v1.MoveOrderR\aanswers\x1a@\n" +
 	"\x12MovableCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"E\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"o\n" +
 	"\tMoveOrder\x12\x1d\n" +
 	"\n" +
 	"from_shard\x18\x01 \x01(\rR\tfromShard\x12\x19\n" +
-	"\bto_shard\x18\x02 \x01(\rR\atoShard\"~\n" +
+	"\bto_shard\x18\x02 \x01(\rR\atoShard\x12(\n" +
+	"\x04step\x18\x03 \x01(\x0e2\x14.allstop.v1.MoveStepR\x04step\"~\n" +
 	"\x12LogAcknowledgement\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12(\n" +
 	"\x10saved_line_count\x18\x02 \x01(\x04R\x0esavedLineCount\x12(\n" +
@@ -2032,7 +2111,13 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x0fLastLinesSource\x12!\n" +
 	"\x1dLAST_LINES_SOURCE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17LAST_LINES_SOURCE_OWNER\x10\x01\x12\x1c\n" +
-	"\x18LAST_LINES_SOURCE_BACKUP\x10\x02B!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x18LAST_LINES_SOURCE_BACKUP\x10\x02*}\n" +
+	"\bMoveStep\x12\x19\n" +
+	"\x15MOVE_STEP_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11MOVE_STEP_RESERVE\x10\x01\x12\x12\n" +
+	"\x0eMOVE_STEP_MOVE\x10\x02\x12\x15\n" +
+	"\x11MOVE_STEP_RELEASE\x10\x03\x12\x14\n" +
+	"\x10MOVE_STEP_REFUSE\x10\x04B!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_coordination_proto_rawDescOnce sync.Once
@@ -2046,106 +2131,109 @@ func file_allstop_v1_coordination_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_coordination_proto_rawDescData
 }
 
-var file_allstop_v1_coordination_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_allstop_v1_coordination_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_allstop_v1_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_allstop_v1_coordination_proto_goTypes = []any{
 	(LastLinesSource)(0),       // 0: allstop.v1.LastLinesSource
-	(*NodeFrame)(nil),          // 1: allstop.v1.NodeFrame
-	(*ControllerFrame)(nil),    // 2: allstop.v1.ControllerFrame
-	(*LastLinesRequest)(nil),   // 3: allstop.v1.LastLinesRequest
-	(*LastLines)(nil),          // 4: allstop.v1.LastLines
-	(*EndedThreads)(nil),       // 5: allstop.v1.EndedThreads
-	(*TunnelOffer)(nil),        // 6: allstop.v1.TunnelOffer
-	(*Assignment)(nil),         // 7: allstop.v1.Assignment
-	(*LeaseRequest)(nil),       // 8: allstop.v1.LeaseRequest
-	(*Lease)(nil),              // 9: allstop.v1.Lease
-	(*SlotStatus)(nil),         // 10: allstop.v1.SlotStatus
-	(*MoveOrder)(nil),          // 11: allstop.v1.MoveOrder
-	(*LogAcknowledgement)(nil), // 12: allstop.v1.LogAcknowledgement
-	(*BuildEvents)(nil),        // 13: allstop.v1.BuildEvents
-	(*ShardEvents)(nil),        // 14: allstop.v1.ShardEvents
-	(*MovedThread)(nil),        // 15: allstop.v1.MovedThread
-	(*PassiveState)(nil),       // 16: allstop.v1.PassiveState
-	(*ThreadResult)(nil),       // 17: allstop.v1.ThreadResult
-	nil,                        // 18: allstop.v1.LeaseRequest.SelectorEntry
-	nil,                        // 19: allstop.v1.SlotStatus.MovableCountsEntry
-	nil,                        // 20: allstop.v1.ShardEvents.AnsweredPassCountsEntry
-	nil,                        // 21: allstop.v1.ShardEvents.SatisfiedPassCountsEntry
-	(*GateStatus)(nil),         // 22: allstop.v1.GateStatus
-	(*StopRequest)(nil),        // 23: allstop.v1.StopRequest
-	(*StepBlocked)(nil),        // 24: allstop.v1.StepBlocked
-	(*Report)(nil),             // 25: allstop.v1.Report
-	(*NodeResponse)(nil),       // 26: allstop.v1.NodeResponse
-	(*HitCountRequest)(nil),    // 27: allstop.v1.HitCountRequest
-	(*BreakpointStatus)(nil),   // 28: allstop.v1.BreakpointStatus
-	(*StoredPart)(nil),         // 29: allstop.v1.StoredPart
-	(*ClientRequest)(nil),      // 30: allstop.v1.ClientRequest
-	(*ClientAnswer)(nil),       // 31: allstop.v1.ClientAnswer
-	(*Directive)(nil),          // 32: allstop.v1.Directive
-	(*NodeRequest)(nil),        // 33: allstop.v1.NodeRequest
-	(*HitCountResponse)(nil),   // 34: allstop.v1.HitCountResponse
-	(*Shard)(nil),              // 35: allstop.v1.Shard
-	(*LogLine)(nil),            // 36: allstop.v1.LogLine
-	(*Program)(nil),            // 37: allstop.v1.Program
-	(*FreeSlots)(nil),          // 38: allstop.v1.FreeSlots
-	(*ThreadInfo)(nil),         // 39: allstop.v1.ThreadInfo
-	(*SpanBatch)(nil),          // 40: allstop.v1.SpanBatch
-	(*Value)(nil),              // 41: allstop.v1.Value
+	(MoveStep)(0),              // 1: allstop.v1.MoveStep
+	(*NodeFrame)(nil),          // 2: allstop.v1.NodeFrame
+	(*ControllerFrame)(nil),    // 3: allstop.v1.ControllerFrame
+	(*LastLinesRequest)(nil),   // 4: allstop.v1.LastLinesRequest
+	(*LastLines)(nil),          // 5: allstop.v1.LastLines
+	(*EndedThreads)(nil),       // 6: allstop.v1.EndedThreads
+	(*TunnelOffer)(nil),        // 7: allstop.v1.TunnelOffer
+	(*Assignment)(nil),         // 8: allstop.v1.Assignment
+	(*LeaseRequest)(nil),       // 9: allstop.v1.LeaseRequest
+	(*Lease)(nil),              // 10: allstop.v1.Lease
+	(*SlotStatus)(nil),         // 11: allstop.v1.SlotStatus
+	(*MoveOrder)(nil),          // 12: allstop.v1.MoveOrder
+	(*LogAcknowledgement)(nil), // 13: allstop.v1.LogAcknowledgement
+	(*BuildEvents)(nil),        // 14: allstop.v1.BuildEvents
+	(*ShardEvents)(nil),        // 15: allstop.v1.ShardEvents
+	(*MovedThread)(nil),        // 16: allstop.v1.MovedThread
+	(*PassiveState)(nil),       // 17: allstop.v1.PassiveState
+	(*ThreadResult)(nil),       // 18: allstop.v1.ThreadResult
+	nil,                        // 19: allstop.v1.LeaseRequest.SelectorEntry
+	nil,                        // 20: allstop.v1.SlotStatus.MovableCountsEntry
+	nil,                        // 21: allstop.v1.ShardEvents.AnsweredPassCountsEntry
+	nil,                        // 22: allstop.v1.ShardEvents.SatisfiedPassCountsEntry
+	(*GateStatus)(nil),         // 23: allstop.v1.GateStatus
+	(*StopRequest)(nil),        // 24: allstop.v1.StopRequest
+	(*StepBlocked)(nil),        // 25: allstop.v1.StepBlocked
+	(*Report)(nil),             // 26: allstop.v1.Report
+	(*NodeResponse)(nil),       // 27: allstop.v1.NodeResponse
+	(*HitCountRequest)(nil),    // 28: allstop.v1.HitCountRequest
+	(*BreakpointStatus)(nil),   // 29: allstop.v1.BreakpointStatus
+	(*StoredPart)(nil),         // 30: allstop.v1.StoredPart
+	(*ClientRequest)(nil),      // 31: allstop.v1.ClientRequest
+	(*ClientAnswer)(nil),       // 32: allstop.v1.ClientAnswer
+	(*Directive)(nil),          // 33: allstop.v1.Directive
+	(*NodeRequest)(nil),        // 34: allstop.v1.NodeRequest
+	(*HitCountResponse)(nil),   // 35: allstop.v1.HitCountResponse
+	(*Shard)(nil),              // 36: allstop.v1.Shard
+	(*LogLine)(nil),            // 37: allstop.v1.LogLine
+	(*Program)(nil),            // 38: allstop.v1.Program
+	(*FreeSlots)(nil),          // 39: allstop.v1.FreeSlots
+	(*ThreadInfo)(nil),         // 40: allstop.v1.ThreadInfo
+	(*SpanBatch)(nil),          // 41: allstop.v1.SpanBatch
+	(*Value)(nil),              // 42: allstop.v1.Value
 }
 var file_allstop_v1_coordination_proto_depIdxs = []int32{
-	22, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
-	23, // 1: allstop.v1.NodeFrame.stop_request:type_name -> allstop.v1.StopRequest
-	24, // 2: allstop.v1.NodeFrame.step_blocked:type_name -> allstop.v1.StepBlocked
-	25, // 3: allstop.v1.NodeFrame.report:type_name -> allstop.v1.Report
-	13, // 4: allstop.v1.NodeFrame.events:type_name -> allstop.v1.BuildEvents
-	8,  // 5: allstop.v1.NodeFrame.lease_request:type_name -> allstop.v1.LeaseRequest
-	26, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
-	27, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
-	28, // 8: allstop.v1.NodeFrame.breakpoint_status:type_name -> allstop.v1.BreakpointStatus
-	10, // 9: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
-	29, // 10: allstop.v1.NodeFrame.cut:type_name -> allstop.v1.StoredPart
-	4,  // 11: allstop.v1.NodeFrame.last_lines:type_name -> allstop.v1.LastLines
-	29, // 12: allstop.v1.NodeFrame.partial_cut:type_name -> allstop.v1.StoredPart
-	30, // 13: allstop.v1.NodeFrame.client_request:type_name -> allstop.v1.ClientRequest
-	31, // 14: allstop.v1.NodeFrame.client_answer:type_name -> allstop.v1.ClientAnswer
-	32, // 15: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
-	7,  // 16: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
-	9,  // 17: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
-	33, // 18: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
-	34, // 19: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
-	12, // 20: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
-	11, // 21: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
-	3,  // 22: allstop.v1.ControllerFrame.last_lines_request:type_name -> allstop.v1.LastLinesRequest
-	6,  // 23: allstop.v1.ControllerFrame.tunnel_offer:type_name -> allstop.v1.TunnelOffer
-	31, // 24: allstop.v1.ControllerFrame.client_answer:type_name -> allstop.v1.ClientAnswer
-	30, // 25: allstop.v1.ControllerFrame.client_request:type_name -> allstop.v1.ClientRequest
-	5,  // 26: allstop.v1.ControllerFrame.ended_threads:type_name -> allstop.v1.EndedThreads
-	35, // 27: allstop.v1.LastLinesRequest.shard:type_name -> allstop.v1.Shard
+	23, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
+	24, // 1: allstop.v1.NodeFrame.stop_request:type_name -> allstop.v1.StopRequest
+	25, // 2: allstop.v1.NodeFrame.step_blocked:type_name -> allstop.v1.StepBlocked
+	26, // 3: allstop.v1.NodeFrame.report:type_name -> allstop.v1.Report
+	14, // 4: allstop.v1.NodeFrame.events:type_name -> allstop.v1.BuildEvents
+	9,  // 5: allstop.v1.NodeFrame.lease_request:type_name -> allstop.v1.LeaseRequest
+	27, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
+	28, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
+	29, // 8: allstop.v1.NodeFrame.breakpoint_status:type_name -> allstop.v1.BreakpointStatus
+	11, // 9: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
+	30, // 10: allstop.v1.NodeFrame.cut:type_name -> allstop.v1.StoredPart
+	5,  // 11: allstop.v1.NodeFrame.last_lines:type_name -> allstop.v1.LastLines
+	30, // 12: allstop.v1.NodeFrame.partial_cut:type_name -> allstop.v1.StoredPart
+	31, // 13: allstop.v1.NodeFrame.client_request:type_name -> allstop.v1.ClientRequest
+	32, // 14: allstop.v1.NodeFrame.client_answer:type_name -> allstop.v1.ClientAnswer
+	33, // 15: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
+	8,  // 16: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
+	10, // 17: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
+	34, // 18: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
+	35, // 19: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
+	13, // 20: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
+	12, // 21: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
+	4,  // 22: allstop.v1.ControllerFrame.last_lines_request:type_name -> allstop.v1.LastLinesRequest
+	7,  // 23: allstop.v1.ControllerFrame.tunnel_offer:type_name -> allstop.v1.TunnelOffer
+	32, // 24: allstop.v1.ControllerFrame.client_answer:type_name -> allstop.v1.ClientAnswer
+	31, // 25: allstop.v1.ControllerFrame.client_request:type_name -> allstop.v1.ClientRequest
+	6,  // 26: allstop.v1.ControllerFrame.ended_threads:type_name -> allstop.v1.EndedThreads
+	36, // 27: allstop.v1.LastLinesRequest.shard:type_name -> allstop.v1.Shard
 	0,  // 28: allstop.v1.LastLines.source:type_name -> allstop.v1.LastLinesSource
-	36, // 29: allstop.v1.LastLines.lines:type_name -> allstop.v1.LogLine
-	14, // 30: allstop.v1.LastLines.threads:type_name -> allstop.v1.ShardEvents
-	37, // 31: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
-	35, // 32: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
-	18, // 33: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
-	38, // 34: allstop.v1.SlotStatus.free_slots:type_name -> allstop.v1.FreeSlots
-	19, // 35: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
-	14, // 36: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
-	39, // 37: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
-	39, // 38: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
-	17, // 39: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
-	36, // 40: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
-	16, // 41: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
-	15, // 42: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
-	40, // 43: allstop.v1.ShardEvents.spans:type_name -> allstop.v1.SpanBatch
-	20, // 44: allstop.v1.ShardEvents.answered_pass_counts:type_name -> allstop.v1.ShardEvents.AnsweredPassCountsEntry
-	21, // 45: allstop.v1.ShardEvents.satisfied_pass_counts:type_name -> allstop.v1.ShardEvents.SatisfiedPassCountsEntry
-	39, // 46: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
-	41, // 47: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	37, // 29: allstop.v1.LastLines.lines:type_name -> allstop.v1.LogLine
+	15, // 30: allstop.v1.LastLines.threads:type_name -> allstop.v1.ShardEvents
+	38, // 31: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
+	36, // 32: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
+	19, // 33: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
+	39, // 34: allstop.v1.SlotStatus.free_slots:type_name -> allstop.v1.FreeSlots
+	20, // 35: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
+	12, // 36: allstop.v1.SlotStatus.answers:type_name -> allstop.v1.MoveOrder
+	1,  // 37: allstop.v1.MoveOrder.step:type_name -> allstop.v1.MoveStep
+	15, // 38: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
+	40, // 39: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
+	40, // 40: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
+	18, // 41: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
+	37, // 42: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
+	17, // 43: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
+	16, // 44: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
+	41, // 45: allstop.v1.ShardEvents.spans:type_name -> allstop.v1.SpanBatch
+	21, // 46: allstop.v1.ShardEvents.answered_pass_counts:type_name -> allstop.v1.ShardEvents.AnsweredPassCountsEntry
+	22, // 47: allstop.v1.ShardEvents.satisfied_pass_counts:type_name -> allstop.v1.ShardEvents.SatisfiedPassCountsEntry
+	40, // 48: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
+	42, // 49: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_coordination_proto_init() }
@@ -2198,7 +2286,7 @@ func file_allstop_v1_coordination_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_coordination_proto_rawDesc), len(file_allstop_v1_coordination_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,

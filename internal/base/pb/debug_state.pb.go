@@ -319,7 +319,9 @@ type EpochState struct {
 	ClockNs     int64 `protobuf:"varint,6,opt,name=clock_ns,json=clockNs" json:"clock_ns,omitempty"`
 	ClockUnixNs int64 `protobuf:"varint,7,opt,name=clock_unix_ns,json=clockUnixNs" json:"clock_unix_ns,omitempty"`
 	// For each thread, the first id of its last hit in an epoch that has ended.
-	ShownHitIds   map[uint32]uint64 `protobuf:"bytes,8,rep,name=shown_hit_ids,json=shownHitIds" json:"shown_hit_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	ShownHitIds map[uint32]uint64 `protobuf:"bytes,8,rep,name=shown_hit_ids,json=shownHitIds" json:"shown_hit_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The hits that an earlier term has shown, and that its successor's stop lacked when it ended.
+	OmittedHits   []*HitIdentity `protobuf:"bytes,9,rep,name=omitted_hits,json=omittedHits" json:"omitted_hits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +408,13 @@ func (x *EpochState) GetClockUnixNs() int64 {
 func (x *EpochState) GetShownHitIds() map[uint32]uint64 {
 	if x != nil {
 		return x.ShownHitIds
+	}
+	return nil
+}
+
+func (x *EpochState) GetOmittedHits() []*HitIdentity {
+	if x != nil {
+		return x.OmittedHits
 	}
 	return nil
 }
@@ -635,7 +644,7 @@ const file_allstop_v1_debug_state_proto_rawDesc = "" +
 	"\rstop_on_entry\x18\x05 \x01(\bR\vstopOnEntry\x12\x12\n" +
 	"\x04role\x18\x06 \x01(\tR\x04role\x12\x16\n" +
 	"\x06serial\x18\a \x01(\tR\x06serial\x12\x16\n" +
-	"\x06groups\x18F \x01(\tR\x06groups\"\x98\x03\n" +
+	"\x06groups\x18F \x01(\tR\x06groups\"\xd4\x03\n" +
 	"\n" +
 	"EpochState\x12\x18\n" +
 	"\astarted\x18\x01 \x01(\bR\astarted\x12\x17\n" +
@@ -645,7 +654,8 @@ const file_allstop_v1_debug_state_proto_rawDesc = "" +
 	"\x04stop\x18\x05 \x01(\v2\x16.allstop.v1.StopRecordR\x04stop\x12\x19\n" +
 	"\bclock_ns\x18\x06 \x01(\x03R\aclockNs\x12\"\n" +
 	"\rclock_unix_ns\x18\a \x01(\x03R\vclockUnixNs\x12K\n" +
-	"\rshown_hit_ids\x18\b \x03(\v2'.allstop.v1.EpochState.ShownHitIdsEntryR\vshownHitIds\x1a>\n" +
+	"\rshown_hit_ids\x18\b \x03(\v2'.allstop.v1.EpochState.ShownHitIdsEntryR\vshownHitIds\x12:\n" +
+	"\fomitted_hits\x18\t \x03(\v2\x17.allstop.v1.HitIdentityR\vomittedHits\x1a>\n" +
 	"\x10ShownHitIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"X\n" +
@@ -695,8 +705,9 @@ var file_allstop_v1_debug_state_proto_goTypes = []any{
 	nil,                    // 7: allstop.v1.EpochState.ShownHitIdsEntry
 	nil,                    // 8: allstop.v1.StopRecord.ShownHitIdsEntry
 	(*Breakpoint)(nil),     // 9: allstop.v1.Breakpoint
-	(*StopTiming)(nil),     // 10: allstop.v1.StopTiming
-	(*Hit)(nil),            // 11: allstop.v1.Hit
+	(*HitIdentity)(nil),    // 10: allstop.v1.HitIdentity
+	(*StopTiming)(nil),     // 11: allstop.v1.StopTiming
+	(*Hit)(nil),            // 12: allstop.v1.Hit
 }
 var file_allstop_v1_debug_state_proto_depIdxs = []int32{
 	2,  // 0: allstop.v1.DebugState.sessions:type_name -> allstop.v1.DebugSession
@@ -707,15 +718,16 @@ var file_allstop_v1_debug_state_proto_depIdxs = []int32{
 	4,  // 5: allstop.v1.EpochState.consumed_hits:type_name -> allstop.v1.HitCursor
 	5,  // 6: allstop.v1.EpochState.stop:type_name -> allstop.v1.StopRecord
 	7,  // 7: allstop.v1.EpochState.shown_hit_ids:type_name -> allstop.v1.EpochState.ShownHitIdsEntry
-	4,  // 8: allstop.v1.StopRecord.published_hits:type_name -> allstop.v1.HitCursor
-	10, // 9: allstop.v1.StopRecord.timing:type_name -> allstop.v1.StopTiming
-	8,  // 10: allstop.v1.StopRecord.shown_hit_ids:type_name -> allstop.v1.StopRecord.ShownHitIdsEntry
-	11, // 11: allstop.v1.StopRecord.ended_thread_hit:type_name -> allstop.v1.Hit
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 8: allstop.v1.EpochState.omitted_hits:type_name -> allstop.v1.HitIdentity
+	4,  // 9: allstop.v1.StopRecord.published_hits:type_name -> allstop.v1.HitCursor
+	11, // 10: allstop.v1.StopRecord.timing:type_name -> allstop.v1.StopTiming
+	8,  // 11: allstop.v1.StopRecord.shown_hit_ids:type_name -> allstop.v1.StopRecord.ShownHitIdsEntry
+	12, // 12: allstop.v1.StopRecord.ended_thread_hit:type_name -> allstop.v1.Hit
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_debug_state_proto_init() }

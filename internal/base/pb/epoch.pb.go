@@ -1145,6 +1145,60 @@ func (x *Hit) GetIsWithdrawn() bool {
 	return false
 }
 
+// HitIdentity is the same for a hit and all its repetitions.
+type HitIdentity struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Thread uint32                 `protobuf:"varint,1,opt,name=thread" json:"thread,omitempty"`
+	// Hit.first_id, or else Hit.id.
+	FirstId       uint64 `protobuf:"varint,2,opt,name=first_id,json=firstId" json:"first_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HitIdentity) Reset() {
+	*x = HitIdentity{}
+	mi := &file_allstop_v1_epoch_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HitIdentity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HitIdentity) ProtoMessage() {}
+
+func (x *HitIdentity) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_epoch_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HitIdentity.ProtoReflect.Descriptor instead.
+func (*HitIdentity) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HitIdentity) GetThread() uint32 {
+	if x != nil {
+		return x.Thread
+	}
+	return 0
+}
+
+func (x *HitIdentity) GetFirstId() uint64 {
+	if x != nil {
+		return x.FirstId
+	}
+	return 0
+}
+
 type NativeHit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in NativeThread.
@@ -1162,7 +1216,7 @@ type NativeHit struct {
 
 func (x *NativeHit) Reset() {
 	*x = NativeHit{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[9]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1228,7 @@ func (x *NativeHit) String() string {
 func (*NativeHit) ProtoMessage() {}
 
 func (x *NativeHit) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[9]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1241,7 @@ func (x *NativeHit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeHit.ProtoReflect.Descriptor instead.
 func (*NativeHit) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NativeHit) GetTid() uint32 {
@@ -1237,7 +1291,7 @@ type NativeCrash struct {
 
 func (x *NativeCrash) Reset() {
 	*x = NativeCrash{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[10]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1303,7 @@ func (x *NativeCrash) String() string {
 func (*NativeCrash) ProtoMessage() {}
 
 func (x *NativeCrash) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[10]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1316,7 @@ func (x *NativeCrash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeCrash.ProtoReflect.Descriptor instead.
 func (*NativeCrash) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NativeCrash) GetCause() string {
@@ -1317,7 +1371,7 @@ type NativeMessage struct {
 
 func (x *NativeMessage) Reset() {
 	*x = NativeMessage{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[11]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1383,7 @@ func (x *NativeMessage) String() string {
 func (*NativeMessage) ProtoMessage() {}
 
 func (x *NativeMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[11]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1396,7 @@ func (x *NativeMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeMessage.ProtoReflect.Descriptor instead.
 func (*NativeMessage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NativeMessage) GetBreakpointId() uint32 {
@@ -1377,7 +1431,7 @@ type ThreadInfo struct {
 
 func (x *ThreadInfo) Reset() {
 	*x = ThreadInfo{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[12]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1443,7 @@ func (x *ThreadInfo) String() string {
 func (*ThreadInfo) ProtoMessage() {}
 
 func (x *ThreadInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[12]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1456,7 @@ func (x *ThreadInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadInfo.ProtoReflect.Descriptor instead.
 func (*ThreadInfo) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ThreadInfo) GetId() uint32 {
@@ -1469,13 +1523,15 @@ type ThreadReport struct {
 	IsLastCommandOnClient bool `protobuf:"varint,70,opt,name=is_last_command_on_client,json=isLastCommandOnClient" json:"is_last_command_on_client,omitempty"`
 	// For a thread that has moved, by sender: the sequence of the last message that has reached its mailbox.
 	AcceptedSequences map[uint32]uint64 `protobuf:"bytes,40,rep,name=accepted_sequences,json=acceptedSequences" json:"accepted_sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set if the thread was woken with the first hit, and has not had its turn because it cannot reach a breakpoint.
+	IsTurnCancelled bool `protobuf:"varint,41,opt,name=is_turn_cancelled,json=isTurnCancelled" json:"is_turn_cancelled,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ThreadReport) Reset() {
 	*x = ThreadReport{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1543,7 @@ func (x *ThreadReport) String() string {
 func (*ThreadReport) ProtoMessage() {}
 
 func (x *ThreadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1556,7 @@ func (x *ThreadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadReport.ProtoReflect.Descriptor instead.
 func (*ThreadReport) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ThreadReport) GetInfo() *ThreadInfo {
@@ -1587,6 +1643,13 @@ func (x *ThreadReport) GetAcceptedSequences() map[uint32]uint64 {
 	return nil
 }
 
+func (x *ThreadReport) GetIsTurnCancelled() bool {
+	if x != nil {
+		return x.IsTurnCancelled
+	}
+	return false
+}
+
 // EnvelopeHeader describes an envelope that its receiving shard has not acknowledged.
 type EnvelopeHeader struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1601,14 +1664,18 @@ type EnvelopeHeader struct {
 	// For a spawn: the messages that travel in its mailbox.
 	MailboxCount uint32 `protobuf:"varint,7,opt,name=mailbox_count,json=mailboxCount" json:"mailbox_count,omitempty"`
 	// For a message.
-	FromThread    uint32 `protobuf:"varint,40,opt,name=from_thread,json=fromThread" json:"from_thread,omitempty"`
+	FromThread uint32 `protobuf:"varint,40,opt,name=from_thread,json=fromThread" json:"from_thread,omitempty"`
+	// For a result: the thread that has ended.
+	EndedThread uint32 `protobuf:"varint,41,opt,name=ended_thread,json=endedThread" json:"ended_thread,omitempty"`
+	// For the spawn of a thread that has not run yet: its entry function, as an index into Program.functions.
+	EntryFunction *uint32 `protobuf:"varint,42,opt,name=entry_function,json=entryFunction" json:"entry_function,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EnvelopeHeader) Reset() {
 	*x = EnvelopeHeader{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1687,7 @@ func (x *EnvelopeHeader) String() string {
 func (*EnvelopeHeader) ProtoMessage() {}
 
 func (x *EnvelopeHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1700,7 @@ func (x *EnvelopeHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnvelopeHeader.ProtoReflect.Descriptor instead.
 func (*EnvelopeHeader) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EnvelopeHeader) GetToShard() uint32 {
@@ -1685,6 +1752,20 @@ func (x *EnvelopeHeader) GetFromThread() uint32 {
 	return 0
 }
 
+func (x *EnvelopeHeader) GetEndedThread() uint32 {
+	if x != nil {
+		return x.EndedThread
+	}
+	return 0
+}
+
+func (x *EnvelopeHeader) GetEntryFunction() uint32 {
+	if x != nil && x.EntryFunction != nil {
+		return *x.EntryFunction
+	}
+	return 0
+}
+
 type ShardReport struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Shard      uint32                 `protobuf:"varint,1,opt,name=shard" json:"shard,omitempty"`
@@ -1695,14 +1776,16 @@ type ShardReport struct {
 	Accepted       []uint64          `protobuf:"varint,5,rep,packed,name=accepted" json:"accepted,omitempty"`
 	Unacknowledged []*EnvelopeHeader `protobuf:"bytes,6,rep,name=unacknowledged" json:"unacknowledged,omitempty"`
 	// The number of log lines that the shard has printed. The report counts once the coordinator has them all.
-	LineCount     uint64 `protobuf:"varint,7,opt,name=line_count,json=lineCount" json:"line_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LineCount uint64 `protobuf:"varint,7,opt,name=line_count,json=lineCount" json:"line_count,omitempty"`
+	// If a thread of the shard is at a breakpoint: the entry functions whose own calls can reach one, as indexes into Program.functions.
+	HittingEntries []uint32 `protobuf:"varint,8,rep,packed,name=hitting_entries,json=hittingEntries" json:"hitting_entries,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1797,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1810,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -1779,6 +1862,13 @@ func (x *ShardReport) GetLineCount() uint64 {
 	return 0
 }
 
+func (x *ShardReport) GetHittingEntries() []uint32 {
+	if x != nil {
+		return x.HittingEntries
+	}
+	return nil
+}
+
 // Report is a node's state at the cut. A node whose report has an UNCONFIRMED or LOST thread sends a second
 // report once everything has stopped. A shard that the node has not yet opened or recovered is absent.
 type Report struct {
@@ -1805,7 +1895,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1907,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1920,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Report) GetSequence() uint64 {
@@ -1937,7 +2027,7 @@ type PendingMessage struct {
 
 func (x *PendingMessage) Reset() {
 	*x = PendingMessage{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2039,7 @@ func (x *PendingMessage) String() string {
 func (*PendingMessage) ProtoMessage() {}
 
 func (x *PendingMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2052,7 @@ func (x *PendingMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingMessage.ProtoReflect.Descriptor instead.
 func (*PendingMessage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PendingMessage) GetFrom() uint32 {
@@ -2046,7 +2136,7 @@ type NodeRequest struct {
 
 func (x *NodeRequest) Reset() {
 	*x = NodeRequest{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2148,7 @@ func (x *NodeRequest) String() string {
 func (*NodeRequest) ProtoMessage() {}
 
 func (x *NodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2161,7 @@ func (x *NodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRequest.ProtoReflect.Descriptor instead.
 func (*NodeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{18}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeRequest) GetId() uint64 {
@@ -2171,7 +2261,7 @@ type DumpRequest struct {
 
 func (x *DumpRequest) Reset() {
 	*x = DumpRequest{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2273,7 @@ func (x *DumpRequest) String() string {
 func (*DumpRequest) ProtoMessage() {}
 
 func (x *DumpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2286,7 @@ func (x *DumpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DumpRequest.ProtoReflect.Descriptor instead.
 func (*DumpRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{19}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DumpRequest) GetThread() uint32 {
@@ -2217,7 +2307,7 @@ type StoredPart struct {
 
 func (x *StoredPart) Reset() {
 	*x = StoredPart{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[20]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2319,7 @@ func (x *StoredPart) String() string {
 func (*StoredPart) ProtoMessage() {}
 
 func (x *StoredPart) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[20]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2332,7 @@ func (x *StoredPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPart.ProtoReflect.Descriptor instead.
 func (*StoredPart) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{20}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoredPart) GetContent() []byte {
@@ -2276,7 +2366,7 @@ type MessageFilter struct {
 
 func (x *MessageFilter) Reset() {
 	*x = MessageFilter{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[21]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2378,7 @@ func (x *MessageFilter) String() string {
 func (*MessageFilter) ProtoMessage() {}
 
 func (x *MessageFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[21]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2391,7 @@ func (x *MessageFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageFilter.ProtoReflect.Descriptor instead.
 func (*MessageFilter) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{21}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MessageFilter) GetThread() uint32 {
@@ -2351,7 +2441,7 @@ type NodeResponse struct {
 
 func (x *NodeResponse) Reset() {
 	*x = NodeResponse{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[22]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2453,7 @@ func (x *NodeResponse) String() string {
 func (*NodeResponse) ProtoMessage() {}
 
 func (x *NodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[22]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2466,7 @@ func (x *NodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeResponse.ProtoReflect.Descriptor instead.
 func (*NodeResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{22}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeResponse) GetId() uint64 {
@@ -2452,7 +2542,7 @@ type HitCountRequest struct {
 
 func (x *HitCountRequest) Reset() {
 	*x = HitCountRequest{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[23]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2554,7 @@ func (x *HitCountRequest) String() string {
 func (*HitCountRequest) ProtoMessage() {}
 
 func (x *HitCountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[23]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2567,7 @@ func (x *HitCountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HitCountRequest.ProtoReflect.Descriptor instead.
 func (*HitCountRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{23}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HitCountRequest) GetId() uint64 {
@@ -2532,7 +2622,7 @@ type HitCountResponse struct {
 
 func (x *HitCountResponse) Reset() {
 	*x = HitCountResponse{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[24]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2634,7 @@ func (x *HitCountResponse) String() string {
 func (*HitCountResponse) ProtoMessage() {}
 
 func (x *HitCountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[24]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2647,7 @@ func (x *HitCountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HitCountResponse.ProtoReflect.Descriptor instead.
 func (*HitCountResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{24}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HitCountResponse) GetId() uint64 {
@@ -2664,7 +2754,10 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\bfirst_id\x18\b \x01(\x04R\afirstId\x12-\n" +
 	"\x06native\x18\x1e \x01(\v2\x15.allstop.v1.NativeHitR\x06native\x12!\n" +
 	"\fis_withdrawn\x18Z \x01(\bR\visWithdrawnJ\x04\b\t\x10\n" +
-	"\"\xb4\x01\n" +
+	"\"@\n" +
+	"\vHitIdentity\x12\x16\n" +
+	"\x06thread\x18\x01 \x01(\rR\x06thread\x12\x19\n" +
+	"\bfirst_id\x18\x02 \x01(\x04R\afirstId\"\xb4\x01\n" +
 	"\tNativeHit\x12\x10\n" +
 	"\x03tid\x18\x01 \x01(\rR\x03tid\x12/\n" +
 	"\x06frames\x18\x02 \x03(\v2\x17.allstop.v1.NativeFrameR\x06frames\x125\n" +
@@ -2689,7 +2782,7 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x06parent\x18\x04 \x01(\rR\x06parent\x12%\n" +
 	"\x0espawn_function\x18\x05 \x01(\rR\rspawnFunction\x12\x1d\n" +
 	"\n" +
-	"spawn_line\x18\x06 \x01(\rR\tspawnLine\"\xd1\x04\n" +
+	"spawn_line\x18\x06 \x01(\rR\tspawnLine\"\xfd\x04\n" +
 	"\fThreadReport\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.allstop.v1.ThreadStateR\x05state\x120\n" +
@@ -2703,10 +2796,11 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\fis_on_client\x18\x14 \x01(\bR\n" +
 	"isOnClient\x128\n" +
 	"\x19is_last_command_on_client\x18F \x01(\bR\x15isLastCommandOnClient\x12^\n" +
-	"\x12accepted_sequences\x18( \x03(\v2/.allstop.v1.ThreadReport.AcceptedSequencesEntryR\x11acceptedSequences\x1aD\n" +
+	"\x12accepted_sequences\x18( \x03(\v2/.allstop.v1.ThreadReport.AcceptedSequencesEntryR\x11acceptedSequences\x12*\n" +
+	"\x11is_turn_cancelled\x18) \x01(\bR\x0fisTurnCancelled\x1aD\n" +
 	"\x16AcceptedSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8c\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xdd\x02\n" +
 	"\x0eEnvelopeHeader\x12\x19\n" +
 	"\bto_shard\x18\x01 \x01(\rR\atoShard\x12#\n" +
 	"\rlink_sequence\x18\x02 \x01(\x04R\flinkSequence\x12\x1b\n" +
@@ -2715,7 +2809,9 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x05spawn\x18\x06 \x01(\v2\x16.allstop.v1.ThreadInfoR\x05spawn\x12#\n" +
 	"\rmailbox_count\x18\a \x01(\rR\fmailboxCount\x12\x1f\n" +
 	"\vfrom_thread\x18( \x01(\rR\n" +
-	"fromThread\"\x8a\x02\n" +
+	"fromThread\x12!\n" +
+	"\fended_thread\x18) \x01(\rR\vendedThread\x12,\n" +
+	"\x0eentry_function\x18* \x01(\rB\x05\xaa\x01\x02\b\x01R\rentryFunction\"\xb3\x02\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
 	"\n" +
@@ -2726,7 +2822,8 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\baccepted\x18\x05 \x03(\x04R\baccepted\x12B\n" +
 	"\x0eunacknowledged\x18\x06 \x03(\v2\x1a.allstop.v1.EnvelopeHeaderR\x0eunacknowledged\x12\x1d\n" +
 	"\n" +
-	"line_count\x18\a \x01(\x04R\tlineCount\"\xc6\x03\n" +
+	"line_count\x18\a \x01(\x04R\tlineCount\x12'\n" +
+	"\x0fhitting_entries\x18\b \x03(\rR\x0ehittingEntries\"\xc6\x03\n" +
 	"\x06Report\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1b\n" +
@@ -2842,7 +2939,7 @@ func file_allstop_v1_epoch_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_epoch_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_allstop_v1_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_allstop_v1_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_allstop_v1_epoch_proto_goTypes = []any{
 	(Mode)(0),                // 0: allstop.v1.Mode
 	(HitReason)(0),           // 1: allstop.v1.HitReason
@@ -2858,70 +2955,71 @@ var file_allstop_v1_epoch_proto_goTypes = []any{
 	(*StopRequest)(nil),      // 11: allstop.v1.StopRequest
 	(*StepBlocked)(nil),      // 12: allstop.v1.StepBlocked
 	(*Hit)(nil),              // 13: allstop.v1.Hit
-	(*NativeHit)(nil),        // 14: allstop.v1.NativeHit
-	(*NativeCrash)(nil),      // 15: allstop.v1.NativeCrash
-	(*NativeMessage)(nil),    // 16: allstop.v1.NativeMessage
-	(*ThreadInfo)(nil),       // 17: allstop.v1.ThreadInfo
-	(*ThreadReport)(nil),     // 18: allstop.v1.ThreadReport
-	(*EnvelopeHeader)(nil),   // 19: allstop.v1.EnvelopeHeader
-	(*ShardReport)(nil),      // 20: allstop.v1.ShardReport
-	(*Report)(nil),           // 21: allstop.v1.Report
-	(*PendingMessage)(nil),   // 22: allstop.v1.PendingMessage
-	(*NodeRequest)(nil),      // 23: allstop.v1.NodeRequest
-	(*DumpRequest)(nil),      // 24: allstop.v1.DumpRequest
-	(*StoredPart)(nil),       // 25: allstop.v1.StoredPart
-	(*MessageFilter)(nil),    // 26: allstop.v1.MessageFilter
-	(*NodeResponse)(nil),     // 27: allstop.v1.NodeResponse
-	(*HitCountRequest)(nil),  // 28: allstop.v1.HitCountRequest
-	(*HitCountResponse)(nil), // 29: allstop.v1.HitCountResponse
-	nil,                      // 30: allstop.v1.GateStatus.AnsweredPassCountsEntry
-	nil,                      // 31: allstop.v1.GateStatus.SatisfiedPassCountsEntry
-	nil,                      // 32: allstop.v1.ThreadReport.AcceptedSequencesEntry
-	(*BreakpointSet)(nil),    // 33: allstop.v1.BreakpointSet
-	(StepKind)(0),            // 34: allstop.v1.StepKind
-	(*NativeFrame)(nil),      // 35: allstop.v1.NativeFrame
-	(*Value)(nil),            // 36: allstop.v1.Value
-	(*Query)(nil),            // 37: allstop.v1.Query
-	(*ArtifactRef)(nil),      // 38: allstop.v1.ArtifactRef
-	(*QueryResult)(nil),      // 39: allstop.v1.QueryResult
+	(*HitIdentity)(nil),      // 14: allstop.v1.HitIdentity
+	(*NativeHit)(nil),        // 15: allstop.v1.NativeHit
+	(*NativeCrash)(nil),      // 16: allstop.v1.NativeCrash
+	(*NativeMessage)(nil),    // 17: allstop.v1.NativeMessage
+	(*ThreadInfo)(nil),       // 18: allstop.v1.ThreadInfo
+	(*ThreadReport)(nil),     // 19: allstop.v1.ThreadReport
+	(*EnvelopeHeader)(nil),   // 20: allstop.v1.EnvelopeHeader
+	(*ShardReport)(nil),      // 21: allstop.v1.ShardReport
+	(*Report)(nil),           // 22: allstop.v1.Report
+	(*PendingMessage)(nil),   // 23: allstop.v1.PendingMessage
+	(*NodeRequest)(nil),      // 24: allstop.v1.NodeRequest
+	(*DumpRequest)(nil),      // 25: allstop.v1.DumpRequest
+	(*StoredPart)(nil),       // 26: allstop.v1.StoredPart
+	(*MessageFilter)(nil),    // 27: allstop.v1.MessageFilter
+	(*NodeResponse)(nil),     // 28: allstop.v1.NodeResponse
+	(*HitCountRequest)(nil),  // 29: allstop.v1.HitCountRequest
+	(*HitCountResponse)(nil), // 30: allstop.v1.HitCountResponse
+	nil,                      // 31: allstop.v1.GateStatus.AnsweredPassCountsEntry
+	nil,                      // 32: allstop.v1.GateStatus.SatisfiedPassCountsEntry
+	nil,                      // 33: allstop.v1.ThreadReport.AcceptedSequencesEntry
+	(*BreakpointSet)(nil),    // 34: allstop.v1.BreakpointSet
+	(StepKind)(0),            // 35: allstop.v1.StepKind
+	(*NativeFrame)(nil),      // 36: allstop.v1.NativeFrame
+	(*Value)(nil),            // 37: allstop.v1.Value
+	(*Query)(nil),            // 38: allstop.v1.Query
+	(*ArtifactRef)(nil),      // 39: allstop.v1.ArtifactRef
+	(*QueryResult)(nil),      // 40: allstop.v1.QueryResult
 }
 var file_allstop_v1_epoch_proto_depIdxs = []int32{
 	0,  // 0: allstop.v1.Directive.mode:type_name -> allstop.v1.Mode
 	8,  // 1: allstop.v1.Directive.step:type_name -> allstop.v1.Step
-	33, // 2: allstop.v1.Directive.breakpoints:type_name -> allstop.v1.BreakpointSet
+	34, // 2: allstop.v1.Directive.breakpoints:type_name -> allstop.v1.BreakpointSet
 	6,  // 3: allstop.v1.Directive.delivery_round:type_name -> allstop.v1.DeliveryRound
 	7,  // 4: allstop.v1.DeliveryRound.awaited:type_name -> allstop.v1.LinkPosition
-	34, // 5: allstop.v1.Step.kind:type_name -> allstop.v1.StepKind
+	35, // 5: allstop.v1.Step.kind:type_name -> allstop.v1.StepKind
 	9,  // 6: allstop.v1.Step.origin:type_name -> allstop.v1.StepOrigin
-	14, // 7: allstop.v1.Step.native:type_name -> allstop.v1.NativeHit
+	15, // 7: allstop.v1.Step.native:type_name -> allstop.v1.NativeHit
 	0,  // 8: allstop.v1.GateStatus.mode:type_name -> allstop.v1.Mode
-	30, // 9: allstop.v1.GateStatus.answered_pass_counts:type_name -> allstop.v1.GateStatus.AnsweredPassCountsEntry
-	31, // 10: allstop.v1.GateStatus.satisfied_pass_counts:type_name -> allstop.v1.GateStatus.SatisfiedPassCountsEntry
+	31, // 9: allstop.v1.GateStatus.answered_pass_counts:type_name -> allstop.v1.GateStatus.AnsweredPassCountsEntry
+	32, // 10: allstop.v1.GateStatus.satisfied_pass_counts:type_name -> allstop.v1.GateStatus.SatisfiedPassCountsEntry
 	9,  // 11: allstop.v1.StepBlocked.origin:type_name -> allstop.v1.StepOrigin
 	1,  // 12: allstop.v1.Hit.reason:type_name -> allstop.v1.HitReason
-	14, // 13: allstop.v1.Hit.native:type_name -> allstop.v1.NativeHit
-	35, // 14: allstop.v1.NativeHit.frames:type_name -> allstop.v1.NativeFrame
-	16, // 15: allstop.v1.NativeHit.messages:type_name -> allstop.v1.NativeMessage
-	15, // 16: allstop.v1.NativeHit.crash:type_name -> allstop.v1.NativeCrash
-	17, // 17: allstop.v1.ThreadReport.info:type_name -> allstop.v1.ThreadInfo
+	15, // 13: allstop.v1.Hit.native:type_name -> allstop.v1.NativeHit
+	36, // 14: allstop.v1.NativeHit.frames:type_name -> allstop.v1.NativeFrame
+	17, // 15: allstop.v1.NativeHit.messages:type_name -> allstop.v1.NativeMessage
+	16, // 16: allstop.v1.NativeHit.crash:type_name -> allstop.v1.NativeCrash
+	18, // 17: allstop.v1.ThreadReport.info:type_name -> allstop.v1.ThreadInfo
 	3,  // 18: allstop.v1.ThreadReport.state:type_name -> allstop.v1.ThreadState
 	2,  // 19: allstop.v1.ThreadReport.activity:type_name -> allstop.v1.Activity
-	32, // 20: allstop.v1.ThreadReport.accepted_sequences:type_name -> allstop.v1.ThreadReport.AcceptedSequencesEntry
-	17, // 21: allstop.v1.EnvelopeHeader.spawn:type_name -> allstop.v1.ThreadInfo
-	18, // 22: allstop.v1.ShardReport.threads:type_name -> allstop.v1.ThreadReport
-	19, // 23: allstop.v1.ShardReport.unacknowledged:type_name -> allstop.v1.EnvelopeHeader
+	33, // 20: allstop.v1.ThreadReport.accepted_sequences:type_name -> allstop.v1.ThreadReport.AcceptedSequencesEntry
+	18, // 21: allstop.v1.EnvelopeHeader.spawn:type_name -> allstop.v1.ThreadInfo
+	19, // 22: allstop.v1.ShardReport.threads:type_name -> allstop.v1.ThreadReport
+	20, // 23: allstop.v1.ShardReport.unacknowledged:type_name -> allstop.v1.EnvelopeHeader
 	13, // 24: allstop.v1.Report.hits:type_name -> allstop.v1.Hit
-	20, // 25: allstop.v1.Report.shards:type_name -> allstop.v1.ShardReport
+	21, // 25: allstop.v1.Report.shards:type_name -> allstop.v1.ShardReport
 	4,  // 26: allstop.v1.Report.coalescing_limit:type_name -> allstop.v1.CoalescingLimit
-	36, // 27: allstop.v1.PendingMessage.value:type_name -> allstop.v1.Value
-	37, // 28: allstop.v1.NodeRequest.query:type_name -> allstop.v1.Query
-	26, // 29: allstop.v1.NodeRequest.messages:type_name -> allstop.v1.MessageFilter
-	24, // 30: allstop.v1.NodeRequest.dump:type_name -> allstop.v1.DumpRequest
-	38, // 31: allstop.v1.StoredPart.artifact:type_name -> allstop.v1.ArtifactRef
-	22, // 32: allstop.v1.MessageFilter.after:type_name -> allstop.v1.PendingMessage
-	39, // 33: allstop.v1.NodeResponse.query:type_name -> allstop.v1.QueryResult
-	22, // 34: allstop.v1.NodeResponse.messages:type_name -> allstop.v1.PendingMessage
-	25, // 35: allstop.v1.NodeResponse.dump:type_name -> allstop.v1.StoredPart
+	37, // 27: allstop.v1.PendingMessage.value:type_name -> allstop.v1.Value
+	38, // 28: allstop.v1.NodeRequest.query:type_name -> allstop.v1.Query
+	27, // 29: allstop.v1.NodeRequest.messages:type_name -> allstop.v1.MessageFilter
+	25, // 30: allstop.v1.NodeRequest.dump:type_name -> allstop.v1.DumpRequest
+	39, // 31: allstop.v1.StoredPart.artifact:type_name -> allstop.v1.ArtifactRef
+	23, // 32: allstop.v1.MessageFilter.after:type_name -> allstop.v1.PendingMessage
+	40, // 33: allstop.v1.NodeResponse.query:type_name -> allstop.v1.QueryResult
+	23, // 34: allstop.v1.NodeResponse.messages:type_name -> allstop.v1.PendingMessage
+	26, // 35: allstop.v1.NodeResponse.dump:type_name -> allstop.v1.StoredPart
 	36, // [36:36] is the sub-list for method output_type
 	36, // [36:36] is the sub-list for method input_type
 	36, // [36:36] is the sub-list for extension type_name
@@ -2936,7 +3034,7 @@ func file_allstop_v1_epoch_proto_init() {
 	}
 	file_allstop_v1_interpreter_proto_init()
 	file_allstop_v1_native_proto_init()
-	file_allstop_v1_epoch_proto_msgTypes[18].OneofWrappers = []any{
+	file_allstop_v1_epoch_proto_msgTypes[19].OneofWrappers = []any{
 		(*NodeRequest_Query)(nil),
 		(*NodeRequest_Messages)(nil),
 		(*NodeRequest_RestartThread)(nil),
@@ -2948,7 +3046,7 @@ func file_allstop_v1_epoch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_epoch_proto_rawDesc), len(file_allstop_v1_epoch_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -154,6 +154,7 @@ func (m *ThreadReport) CloneVT() *ThreadReport {
 	r.WaitsForSlot = m.WaitsForSlot
 	r.IsOnClient = m.IsOnClient
 	r.IsLastCommandOnClient = m.IsLastCommandOnClient
+	r.IsTurnCancelled = m.IsTurnCancelled
 	if rhs := m.Frames; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -194,6 +195,11 @@ func (m *EnvelopeHeader) CloneVT() *EnvelopeHeader {
 	r.Spawn = m.Spawn.CloneVT()
 	r.MailboxCount = m.MailboxCount
 	r.FromThread = m.FromThread
+	r.EndedThread = m.EndedThread
+	if rhs := m.EntryFunction; rhs != nil {
+		tmpVal := *rhs
+		r.EntryFunction = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -236,6 +242,11 @@ func (m *ShardReport) CloneVT() *ShardReport {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Unacknowledged = tmpContainer
+	}
+	if rhs := m.HittingEntries; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HittingEntries = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -550,6 +561,9 @@ func (this *ThreadReport) EqualVT(that *ThreadReport) bool {
 			return false
 		}
 	}
+	if this.IsTurnCancelled != that.IsTurnCancelled {
+		return false
+	}
 	if this.IsLastCommandOnClient != that.IsLastCommandOnClient {
 		return false
 	}
@@ -588,6 +602,12 @@ func (this *EnvelopeHeader) EqualVT(that *EnvelopeHeader) bool {
 		return false
 	}
 	if this.FromThread != that.FromThread {
+		return false
+	}
+	if this.EndedThread != that.EndedThread {
+		return false
+	}
+	if p, q := this.EntryFunction, that.EntryFunction; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -666,6 +686,15 @@ func (this *ShardReport) EqualVT(that *ShardReport) bool {
 	}
 	if this.LineCount != that.LineCount {
 		return false
+	}
+	if len(this.HittingEntries) != len(that.HittingEntries) {
+		return false
+	}
+	for i, vx := range this.HittingEntries {
+		vy := that.HittingEntries[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }

@@ -197,9 +197,11 @@ type NodeDeparture struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Peer  *Peer                  `protobuf:"bytes,1,opt,name=peer" json:"peer,omitempty"`
 	// DEPARTURE_COMPLETE takes effect only if no build uses the node.
-	Departure     Departure `protobuf:"varint,2,opt,name=departure,enum=allstop.v1.Departure" json:"departure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Departure Departure `protobuf:"varint,2,opt,name=departure,enum=allstop.v1.Departure" json:"departure,omitempty"`
+	// Set by the controller. The command then only sets NodeRecord.is_exiting.
+	LacksSuccessors bool `protobuf:"varint,3,opt,name=lacks_successors,json=lacksSuccessors" json:"lacks_successors,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeDeparture) Reset() {
@@ -246,6 +248,13 @@ func (x *NodeDeparture) GetDeparture() Departure {
 	return Departure_DEPARTURE_UNSPECIFIED
 }
 
+func (x *NodeDeparture) GetLacksSuccessors() bool {
+	if x != nil {
+		return x.LacksSuccessors
+	}
+	return false
+}
+
 type LeavePoolResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The unended builds that have a shard or a backup on the node.
@@ -253,8 +262,10 @@ type LeavePoolResponse struct {
 	IsComplete bool        `protobuf:"varint,2,opt,name=is_complete,json=isComplete" json:"is_complete,omitempty"`
 	// Fewer than two other nodes are in service, so nothing can be handed over.
 	LacksSuccessors bool `protobuf:"varint,3,opt,name=lacks_successors,json=lacksSuccessors" json:"lacks_successors,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With lacks_successors: another node, alive or not, is neither draining nor exiting, so the pool is not being shut down.
+	HasStayingNode bool `protobuf:"varint,4,opt,name=has_staying_node,json=hasStayingNode" json:"has_staying_node,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LeavePoolResponse) Reset() {
@@ -308,6 +319,13 @@ func (x *LeavePoolResponse) GetLacksSuccessors() bool {
 	return false
 }
 
+func (x *LeavePoolResponse) GetHasStayingNode() bool {
+	if x != nil {
+		return x.HasStayingNode
+	}
+	return false
+}
+
 var File_allstop_v1_handover_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_handover_proto_rawDesc = "" +
@@ -328,15 +346,17 @@ const file_allstop_v1_handover_proto_rawDesc = "" +
 	"\x0fnative_commands\x18\x03 \x03(\v2\x19.allstop.v1.NativeCommandR\x0enativeCommands\x1aX\n" +
 	"\rCommandsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.allstop.v1.RecordedCommandR\x05value:\x028\x01\"j\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.allstop.v1.RecordedCommandR\x05value:\x028\x01\"\x95\x01\n" +
 	"\rNodeDeparture\x12$\n" +
 	"\x04peer\x18\x01 \x01(\v2\x10.allstop.v1.PeerR\x04peer\x123\n" +
-	"\tdeparture\x18\x02 \x01(\x0e2\x15.allstop.v1.DepartureR\tdeparture\"w\n" +
+	"\tdeparture\x18\x02 \x01(\x0e2\x15.allstop.v1.DepartureR\tdeparture\x12)\n" +
+	"\x10lacks_successors\x18\x03 \x01(\bR\x0flacksSuccessors\"\xa1\x01\n" +
 	"\x11LeavePoolResponse\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\x04R\x06builds\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
 	"isComplete\x12)\n" +
-	"\x10lacks_successors\x18\x03 \x01(\bR\x0flacksSuccessors2`\n" +
+	"\x10lacks_successors\x18\x03 \x01(\bR\x0flacksSuccessors\x12(\n" +
+	"\x10has_staying_node\x18\x04 \x01(\bR\x0ehasStayingNode2`\n" +
 	"\x0fHandoverService\x12M\n" +
 	"\vFreezeShard\x12\x1e.allstop.v1.FreezeShardRequest\x1a\x1c.allstop.v1.FrozenShardChunk0\x012Y\n" +
 	"\x10DepartureService\x12E\n" +

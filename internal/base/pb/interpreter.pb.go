@@ -2886,6 +2886,7 @@ type EarlierBreakpointForm struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
 	HitCondition  string                 `protobuf:"bytes,2,opt,name=hit_condition,json=hitCondition" json:"hit_condition,omitempty"`
+	IsLogpoint    bool                   `protobuf:"varint,3,opt,name=is_logpoint,json=isLogpoint" json:"is_logpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2932,6 +2933,13 @@ func (x *EarlierBreakpointForm) GetHitCondition() string {
 		return x.HitCondition
 	}
 	return ""
+}
+
+func (x *EarlierBreakpointForm) GetIsLogpoint() bool {
+	if x != nil {
+		return x.IsLogpoint
+	}
+	return false
 }
 
 // SourceIdentity tells the file of a native breakpoint from others that a build stages under the same name.
@@ -3705,10 +3713,12 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\x06source\x18\f \x01(\v2\x1a.allstop.v1.SourceIdentityR\x06source\x12\x1f\n" +
 	"\vother_files\x18\r \x03(\tR\n" +
 	"otherFiles\x12F\n" +
-	"\rearlier_forms\x18\x0e \x03(\v2!.allstop.v1.EarlierBreakpointFormR\fearlierForms\"L\n" +
+	"\rearlier_forms\x18\x0e \x03(\v2!.allstop.v1.EarlierBreakpointFormR\fearlierForms\"m\n" +
 	"\x15EarlierBreakpointForm\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12#\n" +
-	"\rhit_condition\x18\x02 \x01(\tR\fhitCondition\"`\n" +
+	"\rhit_condition\x18\x02 \x01(\tR\fhitCondition\x12\x1f\n" +
+	"\vis_logpoint\x18\x03 \x01(\bR\n" +
+	"isLogpoint\"`\n" +
 	"\x0eSourceIdentity\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x126\n" +
 	"\vprefix_maps\x18\x02 \x03(\v2\x15.allstop.v1.PrefixMapR\n" +

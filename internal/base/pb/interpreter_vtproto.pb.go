@@ -2750,6 +2750,16 @@ func (m *EarlierBreakpointForm) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLogpoint {
+		i--
+		if m.IsLogpoint {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.HitCondition) > 0 {
 		i -= len(m.HitCondition)
 		copy(dAtA[i:], m.HitCondition)
@@ -4427,6 +4437,9 @@ func (m *EarlierBreakpointForm) SizeVT() (n int) {
 	l = len(m.HitCondition)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsLogpoint {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11544,6 +11557,26 @@ func (m *EarlierBreakpointForm) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HitCondition = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLogpoint", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLogpoint = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -196,6 +196,7 @@ func (m *EarlierBreakpointForm) CloneVT() *EarlierBreakpointForm {
 	r := new(EarlierBreakpointForm)
 	r.Id = m.Id
 	r.HitCondition = m.HitCondition
+	r.IsLogpoint = m.IsLogpoint
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -530,6 +531,9 @@ func (this *EarlierBreakpointForm) EqualVT(that *EarlierBreakpointForm) bool {
 		return false
 	}
 	if this.HitCondition != that.HitCondition {
+		return false
+	}
+	if this.IsLogpoint != that.IsLogpoint {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

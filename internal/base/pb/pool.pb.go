@@ -339,7 +339,9 @@ type NodeRecord struct {
 	// The data directory had no intact record of the pool's history at the node's start.
 	LacksSavedHistory bool `protobuf:"varint,16,opt,name=lacks_saved_history,json=lacksSavedHistory" json:"lacks_saved_history,omitempty"`
 	// Concerns only this incarnation. Pool views show a node that has one as draining.
-	Departure     Departure `protobuf:"varint,50,opt,name=departure,enum=allstop.v1.Departure" json:"departure,omitempty"`
+	Departure Departure `protobuf:"varint,50,opt,name=departure,enum=allstop.v1.Departure" json:"departure,omitempty"`
+	// This incarnation has asked to leave while it lacked successors. It stays in service until it exits, and its silence is then no failure.
+	IsExiting     bool `protobuf:"varint,51,opt,name=is_exiting,json=isExiting" json:"is_exiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,6 +451,13 @@ func (x *NodeRecord) GetDeparture() Departure {
 		return x.Departure
 	}
 	return Departure_DEPARTURE_UNSPECIFIED
+}
+
+func (x *NodeRecord) GetIsExiting() bool {
+	if x != nil {
+		return x.IsExiting
+	}
+	return false
 }
 
 // NodeLoad covers all builds on a node.
@@ -1044,7 +1053,8 @@ type LogConfiguration struct {
 	FollowsCrash bool `protobuf:"varint,4,opt,name=follows_crash,json=followsCrash" json:"follows_crash,omitempty"`
 	// Set if this generation begins with the state in which the previous owner has frozen the shard.
 	FollowsHandover bool `protobuf:"varint,5,opt,name=follows_handover,json=followsHandover" json:"follows_handover,omitempty"`
-	// Set if the owner only copies the log to new backups. The generation becomes active without it.
+	// Set if the owner only copies the log to new backups. The generation becomes active without it, once all backups have it,
+	// and any one of them can then restore it.
 	IsCopy        bool `protobuf:"varint,6,opt,name=is_copy,json=isCopy" json:"is_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2068,7 +2078,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xf4\x03\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\x93\x04\n" +
 	"\n" +
 	"NodeRecord\x12$\n" +
 	"\x04peer\x18\x01 \x01(\v2\x10.allstop.v1.PeerR\x04peer\x12:\n" +
@@ -2084,7 +2094,9 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x11has_pool_identity\x18\x0e \x01(\bR\x0fhasPoolIdentity\x12*\n" +
 	"\x11last_common_build\x18\x0f \x01(\x04R\x0flastCommonBuild\x12.\n" +
 	"\x13lacks_saved_history\x18\x10 \x01(\bR\x11lacksSavedHistory\x123\n" +
-	"\tdeparture\x182 \x01(\x0e2\x15.allstop.v1.DepartureR\tdeparture\x1a9\n" +
+	"\tdeparture\x182 \x01(\x0e2\x15.allstop.v1.DepartureR\tdeparture\x12\x1d\n" +
+	"\n" +
+	"is_exiting\x183 \x01(\bR\tisExiting\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\f\x10\r\"\x8c\x04\n" +

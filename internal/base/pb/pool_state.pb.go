@@ -60,6 +60,8 @@ type PoolCommand struct {
 	IsRestore bool `protobuf:"varint,40,opt,name=is_restore,json=isRestore" json:"is_restore,omitempty"`
 	// With is_restore: the running builds that would outlast the loss of all event logs fail too. Earlier releases left them running.
 	FailsRunningBuilds bool `protobuf:"varint,41,opt,name=fails_running_builds,json=failsRunningBuilds" json:"fails_running_builds,omitempty"`
+	// With is_restore: RaftStatus.restored_index of the controllers that the proposer has heard.
+	RestoredIndexes []uint64 `protobuf:"varint,42,rep,packed,name=restored_indexes,json=restoredIndexes" json:"restored_indexes,omitempty"`
 	// With remove_node: the node has been declared dead, so no drain can move the shards that still name it.
 	IsNodeDead bool `protobuf:"varint,32,opt,name=is_node_dead,json=isNodeDead" json:"is_node_dead,omitempty"`
 	// With register_node: the command fails if it adds a router to the one zone that has all others.
@@ -313,6 +315,13 @@ func (x *PoolCommand) GetFailsRunningBuilds() bool {
 		return x.FailsRunningBuilds
 	}
 	return false
+}
+
+func (x *PoolCommand) GetRestoredIndexes() []uint64 {
+	if x != nil {
+		return x.RestoredIndexes
+	}
+	return nil
 }
 
 func (x *PoolCommand) GetIsNodeDead() bool {
@@ -934,9 +943,11 @@ type PoolSnapshot struct {
 	KnownNames []string        `protobuf:"bytes,70,rep,name=known_names,json=knownNames" json:"known_names,omitempty"`
 	Admission  *AdmissionState `protobuf:"bytes,80,opt,name=admission" json:"admission,omitempty"`
 	// Sorted by user.
-	Quotas        []*Quota `protobuf:"bytes,81,rep,name=quotas" json:"quotas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Quotas []*Quota `protobuf:"bytes,81,rep,name=quotas" json:"quotas,omitempty"`
+	// PoolCommand.restored_indexes of the marker that has begun the present generation.
+	RestoredIndexes []uint64 `protobuf:"varint,82,rep,packed,name=restored_indexes,json=restoredIndexes" json:"restored_indexes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PoolSnapshot) Reset() {
@@ -1095,6 +1106,13 @@ func (x *PoolSnapshot) GetQuotas() []*Quota {
 	return nil
 }
 
+func (x *PoolSnapshot) GetRestoredIndexes() []uint64 {
+	if x != nil {
+		return x.RestoredIndexes
+	}
+	return nil
+}
+
 // AdmissionState is what the order of queued builds depends on, beside their records.
 type AdmissionState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1164,7 +1182,7 @@ var File_allstop_v1_pool_state_proto protoreflect.FileDescriptor
 const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/pool_state.proto\x12\n" +
-	"allstop.v1\x1a\x19allstop/v1/handover.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\x1a\x16allstop/v1/quota.proto\"\xae\f\n" +
+	"allstop.v1\x1a\x19allstop/v1/handover.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\x1a\x16allstop/v1/quota.proto\"\xd9\f\n" +
 	"\vPoolCommand\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12=\n" +
@@ -1198,7 +1216,8 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\x10is_group_restart\x18\x1f \x01(\bR\x0eisGroupRestart\x12\x1d\n" +
 	"\n" +
 	"is_restore\x18( \x01(\bR\tisRestore\x120\n" +
-	"\x14fails_running_builds\x18) \x01(\bR\x12failsRunningBuilds\x12 \n" +
+	"\x14fails_running_builds\x18) \x01(\bR\x12failsRunningBuilds\x12)\n" +
+	"\x10restored_indexes\x18* \x03(\x04R\x0frestoredIndexes\x12 \n" +
 	"\fis_node_dead\x18  \x01(\bR\n" +
 	"isNodeDead\x12,\n" +
 	"\x12checks_router_zone\x18! \x01(\bR\x10checksRouterZone\x12:\n" +
@@ -1234,7 +1253,7 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\vBuildExpiry\x12/\n" +
 	"\x14ended_before_unix_ms\x18\x01 \x01(\x03R\x11endedBeforeUnixMs\x125\n" +
 	"\x17reserved_before_unix_ms\x18\x02 \x01(\x03R\x14reservedBeforeUnixMs\x12#\n" +
-	"\rrefused_build\x18\x03 \x01(\x04R\frefusedBuild\"\xe0\x06\n" +
+	"\rrefused_build\x18\x03 \x01(\x04R\frefusedBuild\"\x8b\a\n" +
 	"\fPoolSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1257,7 +1276,8 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\vknown_names\x18F \x03(\tR\n" +
 	"knownNames\x128\n" +
 	"\tadmission\x18P \x01(\v2\x1a.allstop.v1.AdmissionStateR\tadmission\x12)\n" +
-	"\x06quotas\x18Q \x03(\v2\x11.allstop.v1.QuotaR\x06quotas\"j\n" +
+	"\x06quotas\x18Q \x03(\v2\x11.allstop.v1.QuotaR\x06quotas\x12)\n" +
+	"\x10restored_indexes\x18R \x03(\x04R\x0frestoredIndexes\"j\n" +
 	"\x0eAdmissionState\x12\x17\n" +
 	"\ais_fair\x18\x01 \x01(\bR\x06isFair\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x12)\n" +

@@ -103,6 +103,18 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsExiting {
+		i--
+		if m.IsExiting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.Departure != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Departure))
 		i--
@@ -1211,6 +1223,9 @@ func (m *NodeRecord) SizeVT() (n int) {
 	if m.Departure != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Departure))
 	}
+	if m.IsExiting {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2078,6 +2093,26 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExiting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExiting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

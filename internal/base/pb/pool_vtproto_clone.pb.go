@@ -50,6 +50,7 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.LastCommonBuild = m.LastCommonBuild
 	r.LacksSavedHistory = m.LacksSavedHistory
 	r.Departure = m.Departure
+	r.IsExiting = m.IsExiting
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -284,6 +285,9 @@ func (this *NodeRecord) EqualVT(that *NodeRecord) bool {
 		return false
 	}
 	if this.Departure != that.Departure {
+		return false
+	}
+	if this.IsExiting != that.IsExiting {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

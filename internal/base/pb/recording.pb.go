@@ -255,8 +255,11 @@ type ExecutionPoint struct {
 	Frames []uint32 `protobuf:"varint,4,rep,packed,name=frames" json:"frames,omitempty"`
 	// Set if the thread is still evaluating the breakpoints of the site.
 	PrecedesBreakpoints bool `protobuf:"varint,5,opt,name=precedes_breakpoints,json=precedesBreakpoints" json:"precedes_breakpoints,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// With precedes_breakpoints, the highest id that the site's breakpoints had when the thread reached it, or 0 if that is unknown.
+	// Ids rise, so a breakpoint with a higher one has been added or edited since.
+	LastBreakpointId uint32 `protobuf:"varint,6,opt,name=last_breakpoint_id,json=lastBreakpointId" json:"last_breakpoint_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ExecutionPoint) Reset() {
@@ -322,6 +325,13 @@ func (x *ExecutionPoint) GetPrecedesBreakpoints() bool {
 		return x.PrecedesBreakpoints
 	}
 	return false
+}
+
+func (x *ExecutionPoint) GetLastBreakpointId() uint32 {
+	if x != nil {
+		return x.LastBreakpointId
+	}
+	return 0
 }
 
 // RecordedCommand is a native command with its output until a stop.
@@ -495,14 +505,15 @@ const file_allstop_v1_recording_proto_rawDesc = "" +
 	" \x03(\v2\x1a.allstop.v1.PendingMessageR\amailbox\x125\n" +
 	"\acommand\x18\v \x01(\v2\x1b.allstop.v1.RecordedCommandR\acommand\x12#\n" +
 	"\rhas_continued\x18\f \x01(\bR\fhasContinued\x128\n" +
-	"\x19is_last_command_on_client\x18F \x01(\bR\x15isLastCommandOnClient\"\xd3\x02\n" +
+	"\x19is_last_command_on_client\x18F \x01(\bR\x15isLastCommandOnClient\"\x81\x03\n" +
 	"\x0eExecutionPoint\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.allstop.v1.ExecutionPoint.KindR\x04kind\x12\x1d\n" +
 	"\n" +
 	"site_count\x18\x02 \x01(\x04R\tsiteCount\x12+\n" +
 	"\x11instruction_count\x18\x03 \x01(\x04R\x10instructionCount\x12\x16\n" +
 	"\x06frames\x18\x04 \x03(\rR\x06frames\x121\n" +
-	"\x14precedes_breakpoints\x18\x05 \x01(\bR\x13precedesBreakpoints\"u\n" +
+	"\x14precedes_breakpoints\x18\x05 \x01(\bR\x13precedesBreakpoints\x12,\n" +
+	"\x12last_breakpoint_id\x18\x06 \x01(\rR\x10lastBreakpointId\"u\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10KIND_INSTRUCTION\x10\x01\x12\r\n" +

@@ -235,6 +235,11 @@ func (m *ExecutionPoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastBreakpointId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastBreakpointId))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.PrecedesBreakpoints {
 		i--
 		if m.PrecedesBreakpoints {
@@ -548,6 +553,9 @@ func (m *ExecutionPoint) SizeVT() (n int) {
 	}
 	if m.PrecedesBreakpoints {
 		n += 2
+	}
+	if m.LastBreakpointId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastBreakpointId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1373,6 +1381,25 @@ func (m *ExecutionPoint) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PrecedesBreakpoints = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastBreakpointId", wireType)
+			}
+			m.LastBreakpointId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastBreakpointId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -25,6 +25,7 @@ func (m *ExecutionPoint) CloneVT() *ExecutionPoint {
 	r.SiteCount = m.SiteCount
 	r.InstructionCount = m.InstructionCount
 	r.PrecedesBreakpoints = m.PrecedesBreakpoints
+	r.LastBreakpointId = m.LastBreakpointId
 	if rhs := m.Frames; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -66,6 +67,9 @@ func (this *ExecutionPoint) EqualVT(that *ExecutionPoint) bool {
 		}
 	}
 	if this.PrecedesBreakpoints != that.PrecedesBreakpoints {
+		return false
+	}
+	if this.LastBreakpointId != that.LastBreakpointId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

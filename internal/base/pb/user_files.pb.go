@@ -234,6 +234,8 @@ type FileFact struct {
 	IsWriteProtected bool `protobuf:"varint,16,opt,name=is_write_protected,json=isWriteProtected" json:"is_write_protected,omitempty"`
 	// It has extended attributes, which a node does not show.
 	HasAttributes bool `protobuf:"varint,17,opt,name=has_attributes,json=hasAttributes" json:"has_attributes,omitempty"`
+	// It is a regular file with the setuid, setgid or sticky bit, which a node shows only to a test.
+	HasSpecialMode bool `protobuf:"varint,20,opt,name=has_special_mode,json=hasSpecialMode" json:"has_special_mode,omitempty"`
 	// For a change of a test: the path of the client's file that it has changed or renamed, or else the inode number that it has seen.
 	OriginalPath  string `protobuf:"bytes,18,opt,name=original_path,json=originalPath" json:"original_path,omitempty"`
 	Inode         uint64 `protobuf:"varint,19,opt,name=inode" json:"inode,omitempty"`
@@ -379,6 +381,13 @@ func (x *FileFact) GetIsWriteProtected() bool {
 func (x *FileFact) GetHasAttributes() bool {
 	if x != nil {
 		return x.HasAttributes
+	}
+	return false
+}
+
+func (x *FileFact) GetHasSpecialMode() bool {
+	if x != nil {
+		return x.HasSpecialMode
 	}
 	return false
 }
@@ -583,6 +592,9 @@ type FileHints struct {
 	HasClientSlot        bool `protobuf:"varint,22,opt,name=has_client_slot,json=hasClientSlot" json:"has_client_slot,omitempty"`
 	IsAction             bool `protobuf:"varint,50,opt,name=is_action,json=isAction" json:"is_action,omitempty"`
 	HasClientDescriptors bool `protobuf:"varint,53,opt,name=has_client_descriptors,json=hasClientDescriptors" json:"has_client_descriptors,omitempty"`
+	// The effective ids of the client. A command has them unless it is relocatable. A test has those of test_options.
+	UserId  uint32 `protobuf:"varint,62,opt,name=user_id,json=userId" json:"user_id,omitempty"`
+	GroupId uint32 `protobuf:"varint,63,opt,name=group_id,json=groupId" json:"group_id,omitempty"`
 	// Set with is_test.
 	TestOptions *TestOptions `protobuf:"bytes,30,opt,name=test_options,json=testOptions" json:"test_options,omitempty"`
 	// Set for an action of the Remote Execution API.
@@ -739,6 +751,20 @@ func (x *FileHints) GetHasClientDescriptors() bool {
 	return false
 }
 
+func (x *FileHints) GetUserId() uint32 {
+	if x != nil {
+		return x.UserId
+	}
+	return 0
+}
+
+func (x *FileHints) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
 func (x *FileHints) GetTestOptions() *TestOptions {
 	if x != nil {
 		return x.TestOptions
@@ -782,8 +808,6 @@ type ActionOptions struct {
 	// The absolute paths of the declared outputs.
 	Outputs []string `protobuf:"bytes,2,rep,name=outputs" json:"outputs,omitempty"`
 	// As in TestOptions.
-	UserId        uint32 `protobuf:"varint,3,opt,name=user_id,json=userId" json:"user_id,omitempty"`
-	GroupId       uint32 `protobuf:"varint,4,opt,name=group_id,json=groupId" json:"group_id,omitempty"`
 	HostName      []byte `protobuf:"bytes,5,opt,name=host_name,json=hostName" json:"host_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -831,20 +855,6 @@ func (x *ActionOptions) GetOutputs() []string {
 		return x.Outputs
 	}
 	return nil
-}
-
-func (x *ActionOptions) GetUserId() uint32 {
-	if x != nil {
-		return x.UserId
-	}
-	return 0
-}
-
-func (x *ActionOptions) GetGroupId() uint32 {
-	if x != nil {
-		return x.GroupId
-	}
-	return 0
 }
 
 func (x *ActionOptions) GetHostName() []byte {
@@ -1983,7 +1993,7 @@ var File_allstop_v1_user_files_proto protoreflect.FileDescriptor
 const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/user_files.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\xd8\x04\n" +
+	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\x82\x05\n" +
 	"\bFileFact\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12(\n" +
@@ -2002,7 +2012,8 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\tis_update\x18\x0e \x01(\bR\bisUpdate\x12\x1b\n" +
 	"\ttime_rank\x18\x0f \x01(\rR\btimeRank\x12,\n" +
 	"\x12is_write_protected\x18\x10 \x01(\bR\x10isWriteProtected\x12%\n" +
-	"\x0ehas_attributes\x18\x11 \x01(\bR\rhasAttributes\x12#\n" +
+	"\x0ehas_attributes\x18\x11 \x01(\bR\rhasAttributes\x12(\n" +
+	"\x10has_special_mode\x18\x14 \x01(\bR\x0ehasSpecialMode\x12#\n" +
 	"\roriginal_path\x18\x12 \x01(\tR\foriginalPath\x12\x14\n" +
 	"\x05inode\x18\x13 \x01(\x04R\x05inode\"N\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
@@ -2014,7 +2025,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x06hashes\x18\x02 \x03(\aR\x06hashes\"H\n" +
 	"\rInvalidations\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12!\n" +
-	"\frecent_paths\x18\x02 \x03(\tR\vrecentPaths\"\xe2\x06\n" +
+	"\frecent_paths\x18\x02 \x03(\tR\vrecentPaths\"\x96\a\n" +
 	"\tFileHints\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05umask\x18\x02 \x01(\rR\x05umask\x12*\n" +
@@ -2033,17 +2044,17 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x0eis_lookup_only\x18\x15 \x01(\bR\fisLookupOnly\x12&\n" +
 	"\x0fhas_client_slot\x18\x16 \x01(\bR\rhasClientSlot\x12\x1b\n" +
 	"\tis_action\x182 \x01(\bR\bisAction\x124\n" +
-	"\x16has_client_descriptors\x185 \x01(\bR\x14hasClientDescriptors\x12:\n" +
+	"\x16has_client_descriptors\x185 \x01(\bR\x14hasClientDescriptors\x12\x17\n" +
+	"\auser_id\x18> \x01(\rR\x06userId\x12\x19\n" +
+	"\bgroup_id\x18? \x01(\rR\agroupId\x12:\n" +
 	"\ftest_options\x18\x1e \x01(\v2\x17.allstop.v1.TestOptionsR\vtestOptions\x12@\n" +
 	"\x0eaction_options\x18< \x01(\v2\x19.allstop.v1.ActionOptionsR\ractionOptions\x12)\n" +
 	"\x10replaced_outputs\x18= \x03(\tR\x0freplacedOutputs\x120\n" +
 	"\afilters\x18\v \x03(\v2\x16.allstop.v1.NameFilterR\afilters\x12-\n" +
-	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"\xa2\x01\n" +
+	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"n\n" +
 	"\rActionOptions\x12&\n" +
 	"\x0fhas_no_fallback\x18\x01 \x01(\bR\rhasNoFallback\x12\x18\n" +
-	"\aoutputs\x18\x02 \x03(\tR\aoutputs\x12\x17\n" +
-	"\auser_id\x18\x03 \x01(\rR\x06userId\x12\x19\n" +
-	"\bgroup_id\x18\x04 \x01(\rR\agroupId\x12\x1b\n" +
+	"\aoutputs\x18\x02 \x03(\tR\aoutputs\x12\x1b\n" +
 	"\thost_name\x18\x05 \x01(\fR\bhostName\"\xa5\x04\n" +
 	"\vTestOptions\x12.\n" +
 	"\x13has_private_network\x18\x01 \x01(\bR\x11hasPrivateNetwork\x12\x17\n" +

@@ -34,6 +34,7 @@ func (m *FileFact) CloneVT() *FileFact {
 	r.TimeRank = m.TimeRank
 	r.IsWriteProtected = m.IsWriteProtected
 	r.HasAttributes = m.HasAttributes
+	r.HasSpecialMode = m.HasSpecialMode
 	r.OriginalPath = m.OriginalPath
 	r.Inode = m.Inode
 	if rhs := m.Proof; rhs != nil {
@@ -181,6 +182,9 @@ func (this *FileFact) EqualVT(that *FileFact) bool {
 		return false
 	}
 	if this.Inode != that.Inode {
+		return false
+	}
+	if this.HasSpecialMode != that.HasSpecialMode {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

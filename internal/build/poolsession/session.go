@@ -114,8 +114,8 @@ type BuildDescription struct {
 	Roots, Outputs []string
 	// Exclusions is as in userfiles.Config.
 	Exclusions *exclusion.Tracker
-	// Manifest is as in sourcecheck.Config.
-	Manifest string
+	// Manifest and Workspace are as in sourcecheck.Config.
+	Manifest, Workspace string
 	// Variables is the environment of a remote step that has none of its own.
 	Variables map[string]string
 	// EntryFunction is that of threads.star with which the threads start.
@@ -265,11 +265,11 @@ func (s *Session) createAgent(description BuildDescription, runner *command.Runn
 	if s.downloadPool, err = s.pool.Clone(); err != nil {
 		return err
 	}
-	sources := sourcecheck.NewChecker(sourcecheck.Config{Directory: s.Directory, Manifest: description.Manifest, CanSendFile: s.Files.CanSendFile})
+	sources := sourcecheck.NewChecker(sourcecheck.Config{Directory: s.Directory, Manifest: description.Manifest, Workspace: description.Workspace, CanSendFile: s.Files.CanSendFile})
 	s.agent, err = clientagent.New(clientagent.Config{
 		Pool: s.pool, Commands: runner.NewGroup(s.Directory),
 		HandleCall: s.dispatcher.handleCall, HandleThreadEnd: s.dispatcher.handleThreadEnd,
-		HandleQuery: userfilecache.HandleSourceQueries(sources.MatchesModule, userfilecache.HandleTestQueries(description.AnswerTestQuery, s.Files.AnswerQuery)),
+		HandleQuery: userfilecache.HandleSourceQueries(sources, userfilecache.HandleTestQueries(description.AnswerTestQuery, s.Files.AnswerQuery)),
 		CanSendFile: s.Files.CanSendFile, CanSendOutput: outputPolicy{s.Directory, s.exclusions}.canSendOutput,
 		ReadSource: sources.ReadSource, MatchesModule: sources.MatchesModule, CanLeave: s.canLeave.Load,
 	})

@@ -31,6 +31,8 @@ type action struct {
 	// env and properties are as in Command. outputs are relative to the working directory.
 	env, properties map[string]string
 	outputs         []string
+	// encodeName is that of the client which has requested the action.
+	encodeName nameEncoder
 }
 
 // inputDirectory is a valid repb.Directory.

@@ -31,7 +31,7 @@ func (s *server) Execute(request *repb.ExecuteRequest, stream repb.Execution_Exe
 	details := readMetadata(stream.Context())
 	v, leave := s.invocations.enterInvocation(details.ToolInvocationId)
 	defer leave()
-	a, err := s.loadRequestedAction(request.ActionDigest, request.DigestFunction)
+	a, err := s.loadRequestedAction(request.ActionDigest, request.DigestFunction, details)
 	if err != nil {
 		return convertExecutionError(err).Err()
 	}
@@ -66,7 +66,7 @@ func (s *server) GetActionResult(ctx context.Context, request *repb.GetActionRes
 	if s.invocations.config.IdleTimeout == 0 {
 		return nil, errNoResult
 	}
-	a, err := s.loadRequestedAction(request.ActionDigest, request.DigestFunction)
+	a, err := s.loadRequestedAction(request.ActionDigest, request.DigestFunction, details)
 	if err != nil || a.DoNotCache {
 		return nil, errNoResult
 	}
@@ -87,12 +87,16 @@ func (s *server) UpdateActionResult(context.Context, *repb.UpdateActionResultReq
 	return nil, status.Error(codes.PermissionDenied, "only nodes write to the action cache")
 }
 
-func (s *server) loadRequestedAction(message *repb.Digest, function repb.DigestFunction_Value) (*action, error) {
+func (s *server) loadRequestedAction(message *repb.Digest, function repb.DigestFunction_Value, details *repb.RequestMetadata) (*action, error) {
 	d, err := parseDigest(message)
 	if err := cmp.Or(err, checkDigestFunction(function)); err != nil {
 		return nil, err
 	}
-	return s.blobs.loadAction(d)
+	a, err := s.blobs.loadAction(d)
+	if err == nil {
+		a.encodeName = newNameEncoder(details.ToolDetails)
+	}
+	return a, err
 }
 
 func convertExecutionError(err error) *status.Status {

@@ -18,3 +18,12 @@ func TestLinkIntoTheInputRootBecomesRelative(t *testing.T) {
 	}
 	require.Equal(t, map[string]string{"first": "input", "a/b/second": "../../input", "third": ".", "fourth": "/bin/sh"}, targets)
 }
+
+func TestOnlyBazelBeforeVersion8GetsACodePointForEachByte(t *testing.T) {
+	f := startServer(t, 0)
+	for tool, expected := range map[[2]string]string{{"bazel", "7.7.1"}: "cafÃ©", {"bazel", "9.0.0"}: "café", {"bazel", "10.0.0"}: "café", {"other", "1.0"}: "café"} {
+		f.Metadata.ToolDetails = &repb.ToolDetails{ToolName: tool[0], ToolVersion: tool[1]}
+		command := reapitest.NewScript("ln -s café link # "+tool[1], "link")
+		require.Equal(t, expected, f.RequireResult(f.UploadAction(&repb.Action{}, command, nil)).Result.OutputSymlinks[0].Target, tool)
+	}
+}

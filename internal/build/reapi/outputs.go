@@ -59,7 +59,7 @@ func (c outputCollector) collectOutput(output, name string) error {
 		return err
 	case info.Mode().Type() == fs.ModeSymlink:
 		target, err := c.readLink(name)
-		link := &repb.OutputSymlink{Path: output, Target: target}
+		link := &repb.OutputSymlink{Path: output, Target: c.action.encodeName(target)}
 		if result.OutputSymlinks = append(result.OutputSymlinks, link); isDeclaredDirectory {
 			result.OutputDirectorySymlinks = append(result.OutputDirectorySymlinks, link)
 		} else if slices.Contains(command.OutputFiles, output) {
@@ -99,7 +99,7 @@ func (c outputCollector) storeFile(name string) (*repb.FileNode, error) {
 	}
 	defer file.Close()
 	d, err := c.blobs.storeBlob(file, nil)
-	return &repb.FileNode{Name: path.Base(name), Digest: d.convertToMessage(), IsExecutable: info.Mode()&0o100 != 0}, err
+	return &repb.FileNode{Name: c.action.encodeName(path.Base(name)), Digest: d.convertToMessage(), IsExecutable: info.Mode()&0o100 != 0}, err
 }
 
 // collectTree returns the directory both as a Tree and as Directory messages.
@@ -121,12 +121,12 @@ func (c outputCollector) storeDirectory(name string, tree *repb.Tree, isAdded ma
 		entry := entries[index]
 		switch entryPath := path.Join(name, entry.Name()); entry.Type() {
 		case fs.ModeSymlink:
-			link := &repb.SymlinkNode{Name: entry.Name()}
-			link.Target, err = c.readLink(entryPath)
-			directory.Symlinks = append(directory.Symlinks, link)
+			var target string
+			target, err = c.readLink(entryPath)
+			directory.Symlinks = append(directory.Symlinks, &repb.SymlinkNode{Name: c.action.encodeName(entry.Name()), Target: c.action.encodeName(target)})
 		case fs.ModeDir:
 			var child *repb.Directory
-			node := &repb.DirectoryNode{Name: entry.Name()}
+			node := &repb.DirectoryNode{Name: c.action.encodeName(entry.Name())}
 			if child, node.Digest, err = c.storeDirectory(entryPath, tree, isAdded); err == nil && !isAdded[node.Digest.Hash] {
 				tree.Children, isAdded[node.Digest.Hash] = append(tree.Children, child), true
 			}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 
@@ -135,7 +134,7 @@ func (r *actionRun) runOnce(ctx context.Context) (result *reapi.Result, err erro
 func (r *actionRun) newNodeRun() *poolsession.NodeRun {
 	c := r.command
 	options := &pb.ActionOptions{
-		HasNoFallback: len(r.labels) > 0, Outputs: c.Outputs, UserId: uint32(os.Geteuid()), GroupId: uint32(os.Getegid()), HostName: []byte(r.build.hostName),
+		HasNoFallback: len(r.labels) > 0, Outputs: c.Outputs, HostName: []byte(r.build.hostName),
 	}
 	run := &poolsession.NodeRun{
 		Task: r.Task, ReadFileClock: r.Staging.ReadFileClock, CPUCount: 1,

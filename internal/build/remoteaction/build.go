@@ -41,8 +41,8 @@ type Build struct {
 	HandleEnd func()
 }
 
-// StartBuild submits a build whose commands have their files below the existing directory.
-func StartBuild(ctx context.Context, config poolsession.Config, directory string) (*Build, error) {
+// StartBuild submits a build whose commands have their files below the existing directory. workspace is as in sourcecheck.Config.
+func StartBuild(ctx context.Context, config poolsession.Config, directory, workspace string) (*Build, error) {
 	hostName, err := os.Hostname()
 	if err != nil {
 		return nil, err
@@ -51,7 +51,7 @@ func StartBuild(ctx context.Context, config poolsession.Config, directory string
 	userfiles.ReadRules(exclusions, roots)
 	b := &Build{Session: poolsession.New(config, directory), ctx: ctx, startTime: time.Now(), hostName: hostName, exclusions: exclusions, localSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))}
 	if err := b.StartBuild(ctx, poolsession.BuildDescription{
-		Roots: roots, Exclusions: exclusions, Variables: map[string]string{}, EntryFunction: interpreter.ActionFunction,
+		Roots: roots, Exclusions: exclusions, Workspace: workspace, Variables: map[string]string{}, EntryFunction: interpreter.ActionFunction,
 		DescribeTargets: func(*poolsession.Upload) (*pb.TargetTable, error) { return &pb.TargetTable{}, nil },
 	}); err != nil {
 		exclusions.Close()

@@ -1,6 +1,7 @@
 package remotecompile
 
 import (
+	"io/fs"
 	"os"
 
 	"allstop/internal/build/commandclassifier"
@@ -31,7 +32,7 @@ func CheckResult(run *poolsession.NodeRun, call *poolsession.ThreadCall, verific
 	}
 	for _, output := range run.FileConfig.ReplacedOutputs {
 		// A program that truncates the old file keeps its mode, which the node has not seen.
-		if old, err := os.Lstat(run.ResolvePath(output)); err == nil && findChange(verification.Changes, run.ResolvePath(output)).GetPermissions() != uint32(old.Mode().Perm()) {
+		if old, err := os.Lstat(run.ResolvePath(output)); err == nil && findChange(verification.Changes, run.ResolvePath(output)).GetPermissions() != uint32(old.Mode()&^fs.ModeType) {
 			return poolsession.NewFallbackError("it has not written %s with its present mode", output)
 		}
 	}

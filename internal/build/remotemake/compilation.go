@@ -15,6 +15,7 @@ import (
 	"allstop/internal/build/commandclassifier"
 	"allstop/internal/build/poolsession"
 	"allstop/internal/build/remotecompile"
+	"allstop/internal/build/sourcecheck"
 	"allstop/internal/client/userfiles"
 	"allstop/internal/exec/command"
 	"allstop/internal/language/interpreter/value"
@@ -188,6 +189,7 @@ func (c *compilation) runAndInstall(ctx context.Context, run *poolsession.NodeRu
 	if err := run.InstallAcceptedChanges(ctx, isOutput, proceed); err != nil {
 		return response, err
 	}
+	c.recordSources(verification)
 	isCached := call.GetField("cached") == starlark.True
 	if c.Capacity.RecordRun(isCached); isCached {
 		c.build.cachedCount.Add(1)
@@ -198,6 +200,20 @@ func (c *compilation) runAndInstall(ctx context.Context, run *poolsession.NodeRu
 	}
 	stdoutSize := min(verification.StdoutSize, len(run.LastOutput))
 	return command.ProgramOutput{Stdout: run.LastOutput[:stdoutSize], Stderr: run.LastOutput[stdoutSize:]}, nil
+}
+
+// recordSources lets a debugger show the sources of what the run has written.
+func (c *compilation) recordSources(verification *userfiles.Verification) {
+	var outputs, inputs []string
+	for _, change := range verification.Changes {
+		outputs = append(outputs, change.Path)
+	}
+	for _, used := range verification.UsedPaths {
+		if slices.ContainsFunc(c.build.roots, func(root string) bool { return filetree.IsWithin(used, root) }) && !slices.Contains(outputs, used) {
+			inputs = append(inputs, used)
+		}
+	}
+	_ = sourcecheck.RecordCompilation(outputs, inputs, verification.HasChanged) // The build does not need the record.
 }
 
 // listVariables returns the arguments of run_recipe in threads.star.

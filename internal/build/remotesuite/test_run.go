@@ -359,7 +359,7 @@ func (r *testRun) runLocally(ctx context.Context) (*testsuite.Run, error) {
 	r.ExplainRun(ctx, "it runs on this machine, because %s", r.localReason)
 	process := test.NewLocalProcess()
 	// A tracer stops the test at each signal, which may be why it has timed out.
-	process.AvoidsTracer = r.executor.hasTimedOutOnNode[test.Index].Load()
+	process.AvoidsTracer, process.Timeout = r.executor.hasTimedOutOnNode[test.Index].Load(), test.Timeout
 	result, err := r.RunOnClient(ctx, process, test.Timeout, func() {})
 	if failure, isStartError := errors.AsType[*poolsession.StartError](err); isStartError {
 		return &testsuite.Run{StartError: failure.Cause.Error(), Thread: uint32(r.GetThreadID())}, nil

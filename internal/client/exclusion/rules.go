@@ -43,6 +43,8 @@ type Rules struct {
 	examinedDirectories sync.Map
 	walkedBuildCount    atomic.Int64
 	walker              walker
+	// creations is nil unless local commands can run.
+	creations *creationWatcher
 
 	// mutex serializes the changes of scopes and aliases. No other lock is taken after it.
 	mutex sync.Mutex

@@ -11,11 +11,13 @@ import (
 
 type notifier struct{}
 
-func newNotifier() notifier                      { return notifier{} }
-func (notifier) Close() error                    { return nil }
-func (notifier) addWatch(string) (int, error)    { return 0, errors.ErrUnsupported }
-func (notifier) readEvents(func(int, bool)) bool { return false }
-func isMountPoint(string) bool                   { return false }
+func newNotifier() notifier                            { return notifier{} }
+func (notifier) Close() error                          { return nil }
+func (notifier) addWatch(string) (int, error)          { return 0, errors.ErrUnsupported }
+func (notifier) addDirectoryWatch(string) (int, error) { return 0, errors.ErrUnsupported }
+func (notifier) waitForEvents() bool                   { return false }
+func (notifier) readEvents(func(event)) bool           { return false }
+func isMountPoint(string) bool                         { return false }
 
 func hasOwnUserID(*net.UnixConn) bool { return false }
 

@@ -71,6 +71,7 @@ func (s *commandSet) markRead() {
 // NewTracker returns a tracker without roots. manifest is the Ninja file of buildDirectory, and need not exist. Close must follow.
 func NewTracker(buildDirectory, manifest string) *Tracker {
 	t := &Tracker{manifest: manifest}
+	t.creations = &creationWatcher{rules: &t.Rules}
 	directory := t.newWalk().resolvePath("/", buildDirectory)
 	t.initialize(record{directory: directory, path: path.Join(directory, recordName)})
 	t.hasRecord.Store(filestamp.ReadStamp(t.record.path).Exists())
@@ -92,6 +93,7 @@ func (t *Tracker) Close() {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	defer t.creations.close()
 	if t.taints != nil && !errors.Is(t.record.err, fs.ErrClosed) {
 		endNs := time.Now().UnixNano()
 		if t.pollReads(); t.running.hasOutsideRead {
@@ -136,6 +138,10 @@ func (t *Tracker) updateTaints(update func()) error {
 }
 
 func (t *Tracker) pollReads() {
+	// A new excluded file has no watch yet.
+	if t.creations.pollExcludedEntries() {
+		t.running.markRead()
+	}
 	if t.taints.watches.pollReads() {
 		t.running.markRead()
 		t.running.hasOutsideRead = t.running.hasOutsideRead || len(t.running.startTimes) == 0

@@ -12,6 +12,7 @@ import (
 
 	"allstop/internal/base/filestamp"
 	"allstop/internal/client/exclusion/statetest"
+	"allstop/test/harness/knownbug"
 )
 
 // project has the build directory "out", in which scripts run.
@@ -439,4 +440,14 @@ func TestScanFailsForAnEditDuringACommandOfAClientThatDoesNotAnswer(t *testing.T
 	p.requireScanError("public")
 	p.runScript("echo '!/public' >>../.allstopignore")
 	p.requireUploadedFile("public")
+}
+
+func TestSourceThatIsEditedAfterAKillIsSent(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, "")
+	p.beginCommand()
+	p.tracker.Close()
+	p.runScript("echo edit >>../public")
+	p.startInvocation()
+	knownbug.ExpectFailure(t, "edit-after-kill-stays-excluded", "", p.tracker.FindTaint(p.root+"/public", filestamp.ReadStamp(p.root+"/public")))
 }

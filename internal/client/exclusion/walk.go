@@ -31,6 +31,8 @@ type listing struct {
 	stamp                                   filestamp.Stamp
 	scope                                   *Scope
 	directories, excludedDirectories, links []string
+	// isUsed is as in visitDirectory.
+	isUsed bool
 }
 
 // walk reads each directory and link once. It is not safe for concurrent use.
@@ -87,12 +89,15 @@ func (r *Rules) Refresh() {
 		return
 	}
 	r.walker.startTime = time.Now()
+	if r.creations.pollExcludedTrees() {
+		r.walker.deepVersion = -1
+	}
 	walkedCount, buildCount := int(r.walkedCount.Load()), 0
 	// An alias may give rules to a directory that the pass has already visited.
 	for version := int64(-1); version != r.version.Load(); {
 		version = r.version.Load()
 		w := r.newWalk()
-		// Excluded trees can be large, so only a new rule or alias leads into them again.
+		// Excluded trees can be large, so only a new rule or alias, or a new link or directory in them, leads into them again.
 		if w.entersExcluded = r.HasRules() && r.walker.deepVersion != version; w.entersExcluded {
 			r.walker.deepVersion = version
 		}
@@ -151,7 +156,7 @@ func (w *walk) visitDirectory(directory string, isUsed bool) {
 	if scope.reason != "" && !w.entersExcluded {
 		return
 	}
-	entries := w.readListing(scope)
+	entries := w.readListing(scope, isUsed)
 	for _, link := range entries.links {
 		w.visitLink(scope, link, isUsed)
 	}
@@ -198,10 +203,13 @@ func (w *walk) leadsIntoMount(link string) bool {
 	return false
 }
 
-func (w *walk) readListing(scope *Scope) listing {
-	result := listing{stamp: filestamp.ReadStamp(scope.path), scope: scope}
-	if previous := w.walker.listings[scope.path]; previous.stamp == result.stamp && previous.scope == scope {
+func (w *walk) readListing(scope *Scope, isUsed bool) listing {
+	result := listing{stamp: filestamp.ReadStamp(scope.path), scope: scope, isUsed: isUsed}
+	if previous := w.walker.listings[scope.path]; previous.stamp == result.stamp && previous.scope == scope && (previous.isUsed || !isUsed) {
 		return previous
+	}
+	if isUsed {
+		w.creations.watchDirectory(scope)
 	}
 	isRacy := result.stamp.IsRacy()
 	entries, err := readDirectory(scope.path)

@@ -16,6 +16,13 @@ const maxWatchedPathCount = 100_000
 
 type inodeID struct{ device, inode uint64 }
 
+// event is one of a notifier. name and isDirectory describe the new entry of a watched directory.
+type event struct {
+	descriptor                  int
+	name                        string
+	isDirectory, isWatchRemoved bool
+}
+
 // watchSet learns from the kernel whether any process opens or renames one of a set of inodes, by whichever path.
 type watchSet struct {
 	notifier notifier
@@ -110,9 +117,9 @@ func (s *watchSet) addEntries(directory string, handleFile func(string, filestam
 
 // pollReads reports whether a watched inode may have been read since the last call. A missing watch or a lost event counts as a read.
 func (s *watchSet) pollReads() (hasRead bool) {
-	isComplete := s.notifier.readEvents(func(descriptor int, isRemoved bool) {
-		if _, exists := s.inodes[descriptor]; exists && isRemoved {
-			s.removeWatch(descriptor)
+	isComplete := s.notifier.readEvents(func(e event) {
+		if _, exists := s.inodes[e.descriptor]; exists && e.isWatchRemoved {
+			s.removeWatch(e.descriptor)
 		} else if exists {
 			hasRead = true
 		}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"allstop/internal/base/filestamp"
+	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/userfilecache"
 )
@@ -141,7 +142,10 @@ func (a *answer) addNode(node *pathNode, fact *pb.FileFact) {
 	if a.addFilter(node.parent); fact.Kind == pb.FileKind_FILE_KIND_DIRECTORY {
 		a.addFilter(node)
 	}
-	a.state.recordQuery(node.path)
+	// A link may lead there, but nodes have their own /proc, and a pid means another process in the next build.
+	if !filetree.IsWithin(node.path, "/proc") {
+		a.state.recordQuery(node.path)
+	}
 }
 
 func (a *answer) addFact(node *pathNode, fact *pb.FileFact) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"maps"
+	"os"
 	"path"
 	"runtime"
 	"slices"
@@ -120,7 +121,7 @@ func (j *Job) EncodeHints() ([]byte, error) {
 		Platform: runtime.GOOS + "/" + runtime.GOARCH, Umask: s.umask, Roots: s.roots, BuildDirectory: strings.ToValidUTF8(s.buildDirectory, ""),
 		UsesFileTimes: config.UsesFileTimes, IsRelocatable: config.IsRelocatable, PreprocessorArgv: config.PreprocessorArgv,
 		IsTest: config.IsTest, IsAction: config.IsAction, TestOptions: config.TestOptions, IsLookupOnly: config.IsLookupOnly, HasClientSlot: config.HasClientSlot,
-		HasClientDescriptors: config.HasClientDescriptors,
+		HasClientDescriptors: config.HasClientDescriptors, UserId: uint32(os.Geteuid()), GroupId: uint32(os.Getegid()),
 	}
 	if hints.ActionOptions = config.ActionOptions; config.ActionOptions != nil {
 		hints.Umask = command.BazelUmask

@@ -23,7 +23,8 @@ func (j *Job) hideMemoryTopology(addFact func(*pathNode, *pb.FileFact)) {
 	j.hidePath("/sys/devices/system/node", addFact)
 }
 
-// describeKernelFile is describeFile for a regular file below kernelDirectory, whose status says nothing about its content.
+// describeKernelFile is describeFile for a regular file below kernelDirectory or /proc, whose status says nothing about its content.
+// A command has the /proc of its node, and so never needs the facts to which a link leads the client there.
 func (s *Server) describeKernelFile(node *pathNode) *pb.FileFact {
 	if !slices.Contains(runtimeKernelFiles, node.path) {
 		return newWithheldFact("it describes this machine")

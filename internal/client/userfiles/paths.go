@@ -195,7 +195,7 @@ func (s *Server) observeLocked(node *pathNode, parentAccess *directoryAccess, no
 // isSameFact ignores the time of a link or directory. A command would otherwise run again whenever another one writes beside it.
 func isSameFact(a, b *pb.FileFact) bool {
 	return a != nil && a.Kind == b.Kind && a.Permissions == b.Permissions && a.Size == b.Size && a.IsWriteProtected == b.IsWriteProtected && a.HasAttributes == b.HasAttributes &&
-		(a.ModifiedNs == b.ModifiedNs || a.Kind != pb.FileKind_FILE_KIND_REGULAR) && a.Text == b.Text && bytes.Equal(a.Proof, b.Proof)
+		a.HasSpecialMode == b.HasSpecialMode && (a.ModifiedNs == b.ModifiedNs || a.Kind != pb.FileKind_FILE_KIND_REGULAR) && a.Text == b.Text && bytes.Equal(a.Proof, b.Proof)
 }
 
 // replaceFact keeps the id of an equal fact, unless fact brings its content. It needs the lock of node.
@@ -260,8 +260,10 @@ func (s *Server) readFact(node *pathNode, parentAccess *directoryAccess) *pb.Fil
 		if fact := s.describeFile(node, parentAccess); fact != nil {
 			return fact
 		}
+		// No fact describes that stamp, which may stay, as for a link in /proc that cannot be read.
+		node.stamp = filestamp.Stamp{}
 	}
-	return newWithheldFact("it keeps changing")
+	return newWithheldFact("it keeps changing, or cannot be read")
 }
 
 func (n *pathNode) getSystemPath() string {
@@ -274,7 +276,7 @@ func (n *pathNode) getSystemPath() string {
 // describeFile returns the fact for node.stamp, or nil if the path no longer has that stamp.
 func (s *Server) describeFile(node *pathNode, parentAccess *directoryAccess) *pb.FileFact {
 	stamp := node.stamp
-	if stamp.IsRegular() && filetree.IsWithin(node.path, kernelDirectory) {
+	if stamp.IsRegular() && (filetree.IsWithin(node.path, kernelDirectory) || filetree.IsWithin(node.path, "/proc")) {
 		return s.describeKernelFile(node)
 	}
 	if reason := s.findWithholdingReason(node, parentAccess); reason != "" {
@@ -305,7 +307,7 @@ func (s *Server) describeFile(node *pathNode, parentAccess *directoryAccess) *pb
 		if fact.IsWriteProtected = isWriteProtected(node.path, false); stamp.Size > limits.ArtifactSize {
 			return newWithheldFact("it is larger than an artifact may be")
 		}
-		fact.Size, fact.ModifiedNs = stamp.Size, stamp.ModifiedNs
+		fact.Size, fact.ModifiedNs, fact.HasSpecialMode = stamp.Size, stamp.ModifiedNs, stamp.Mode&0o7000 != 0
 		hashed, err := s.state.hashFile(node.path, stamp)
 		if errors.Is(err, filestamp.ErrChanged) {
 			return nil

@@ -106,7 +106,8 @@ func (s *stateFiles) hashFile(path string, stamp filestamp.Stamp) (*pb.HashedFil
 	hashed, err := f.files.ComputeValue(path, stamp, func(file *os.File) (*pb.HashedFile, error) {
 		isRead = true
 		hasher := userfilecache.NewHasher()
-		hasKey, err := workspace.ContainsCredential(io.TeeReader(file, hasher))
+		// A procfs at another path has files of size 0 that do not end.
+		hasKey, err := workspace.ContainsCredential(io.TeeReader(io.LimitReader(file, stamp.Size+1), hasher))
 		if hasKey {
 			err = errPrivateKey
 		}

@@ -53,7 +53,7 @@ func DeclareRestore(directory string) error {
 }
 
 func (n *Node) sendBackup() error {
-	if !n.isRestored || n.applied.configuration == nil || n.tickCount < n.recovery.nextBackupTick || n.applied.configuration != n.getNewestConfiguration() || !n.areAllVotersEmpty() {
+	if n.restoredIndex == 0 || n.applied.configuration == nil || n.tickCount < n.recovery.nextBackupTick || n.applied.configuration != n.getNewestConfiguration() || !n.areAllVotersEmpty() {
 		return nil
 	}
 	voters := listVoters(n.applied.configuration.Members)
@@ -86,6 +86,13 @@ func (n *Node) installBackup() error {
 	if err := poolhistory.Restored.WriteFile(n.config.Directory); err != nil {
 		return err
 	}
-	n.isRestored, n.hasEarlierState = true, true
-	return n.initializeLog(backup.Snapshot, backup.Entries, backup.GetTerm(), backup.GetCommit())
+	err := n.initializeLog(backup.Snapshot, backup.Entries, backup.GetTerm(), backup.GetCommit())
+	n.hasEarlierState = true
+	n.markRestored()
+	return err
+}
+
+// markRestored takes the present log for the one that an operator has restored.
+func (n *Node) markRestored() {
+	n.restoredIndex = max(n.storage.getLastPosition().index, 1)
 }

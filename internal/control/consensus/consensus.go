@@ -127,8 +127,9 @@ type Node struct {
 	reads     readQueue
 	// markerOutcome is full once the marker of this process has been applied.
 	markerOutcome chan outcome
-	// isRestored and hasEarlierState are as in pb.RaftStatus.
-	isRestored, hasEarlierState bool
+	// restoredIndex and hasEarlierState are as in pb.RaftStatus.
+	restoredIndex   uint64
+	hasEarlierState bool
 }
 
 // OpenNode loads the member's storage and restores the state machine from its snapshot. The caller must
@@ -157,7 +158,9 @@ func OpenNode(config Config) (*Node, error) {
 		reads:         readQueue{process: rand.Uint64(), origin: time.Now()},
 	}
 	n.hasEarlierState = storage.getLastPosition().index > 0
-	n.isRestored = poolhistory.Restored.IsPresent(config.Directory)
+	if poolhistory.Restored.IsPresent(config.Directory) {
+		n.markRestored()
+	}
 	if err := n.startRaft(); err != nil {
 		storage.close()
 		return nil, err

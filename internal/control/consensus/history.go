@@ -32,8 +32,8 @@ var errUnidentified = errors.New("only one of them has a pool identity")
 // History gives the state machine an identity; see package poolhistory.
 type History interface {
 	// EncodeMarkerCommand returns a command that adds a new marker. isGroupRestart means that the group continues from its disks
-	// alone, so that their rollback would not be detected. isRestored means that an operator has declared such a rollback.
-	EncodeMarkerCommand(isRestored, isGroupRestart bool) ([]byte, error)
+	// alone, so that their rollback would not be detected. restoredIndexes is empty unless an operator has declared such a rollback.
+	EncodeMarkerCommand(restoredIndexes []uint64, isGroupRestart bool) ([]byte, error)
 	// DecodeMarkerCommand returns the id of the marker that command adds, if it adds one.
 	DecodeMarkerCommand(command []byte) (id uint64, isMarker bool)
 	// GetHistory describes the applied commands.
@@ -47,9 +47,14 @@ func (n *Node) proposeMarker(fencePeers []*pb.RaftStatus) error {
 	}
 	members := append(slices.Clone(fencePeers), n.buildPeerStatus(false))
 	isGroupRestart := slices.ContainsFunc(members, (*pb.RaftStatus).GetHasEarlierState) && !slices.ContainsFunc(members, (*pb.RaftStatus).GetReady)
-	// Beside a ready member, a restored disk is only an old one, and catches up.
-	isRestored := isGroupRestart && slices.ContainsFunc(members, (*pb.RaftStatus).GetIsRestored)
-	command, err := n.config.History.EncodeMarkerCommand(isRestored, isGroupRestart)
+	var restoredIndexes []uint64
+	for _, member := range members {
+		// Beside a ready member, a restored disk is only an old one, and catches up.
+		if isGroupRestart && member.GetRestoredIndex() > 0 {
+			restoredIndexes = append(restoredIndexes, member.GetRestoredIndex())
+		}
+	}
+	command, err := n.config.History.EncodeMarkerCommand(restoredIndexes, isGroupRestart)
 	n.markerOutcome = make(chan outcome, 1)
 	n.proposals.waiting = slices.Insert(n.proposals.waiting, 0, proposal{ctx: context.Background(), command: command, done: n.markerOutcome})
 	return err
@@ -57,10 +62,10 @@ func (n *Node) proposeMarker(fencePeers []*pb.RaftStatus) error {
 
 // completeRestore removes the declaration of a restore, once the marker of this process has accounted for it.
 func (n *Node) completeRestore() error {
-	if !n.isRestored || !n.recovery.complete || !n.hasAppliedMarker() {
+	if n.restoredIndex == 0 || !n.recovery.complete || !n.hasAppliedMarker() {
 		return nil
 	}
-	n.isRestored = false
+	n.restoredIndex = 0
 	return poolhistory.Restored.RemoveFile(n.config.Directory)
 }
 

@@ -16,7 +16,7 @@ import (
 
 const markerFormat = "marker-%d"
 
-func (*commandList) EncodeMarkerCommand(bool, bool) ([]byte, error) {
+func (*commandList) EncodeMarkerCommand([]uint64, bool) ([]byte, error) {
 	return fmt.Appendf(nil, markerFormat, rand.Uint64()), nil
 }
 

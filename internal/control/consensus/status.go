@@ -125,7 +125,7 @@ func (n *Node) buildPeerStatus(isReady bool) *pb.RaftStatus {
 		Configuration:   n.applied.configuration,
 		History:         n.getHistory(),
 		Fenced:          n.recovery.complete,
-		IsRestored:      n.isRestored,
+		RestoredIndex:   n.restoredIndex,
 		HasEarlierState: n.hasEarlierState,
 		Zone:            n.config.Zone,
 		TimeUnixMs:      n.config.GetWallTime().UnixMilli(),

@@ -23,7 +23,7 @@ func (m *testMember) stallDisk() (release func()) {
 func (m *testMember) disableSync() {
 	release := m.stallDisk()
 	defer release()
-	m.node.storage.database.NoSync = true
+	m.node.storage.database.NoSync, m.node.storage.database.NoGrowSync = true, true
 }
 
 func TestStalledDisksOfAllMembersDelayOnlyCommands(t *testing.T) {

@@ -60,6 +60,9 @@ func (c *controller) applyAuditedCommand(ctx context.Context, record *pb.AuditRe
 	if err == nil && record != nil {
 		record.Build = result.Record.GetId()
 		logAuditRecord(record)
+	} else if errors.Is(result.Err, poolstate.ErrRepeated) && record != nil {
+		// The controller that has proposed the command may have failed before it logged the record.
+		logAuditRecord(record)
 	}
 	return result, err
 }

@@ -40,16 +40,25 @@ func (s *departureService) LeavePool(ctx context.Context, request *pb.NodeDepart
 	if request.Peer.GetName() != name {
 		return nil, status.Errorf(codes.PermissionDenied, "%s may not announce the departure of node %q", caller, request.Peer.GetName())
 	}
-	successorCount := countNodes(c.registry.ListPoolNodes(), func(node *pb.NodeStatus) bool {
-		return node.Record.Peer.Name != name && !node.Record.Draining && node.Health != pb.NodeHealth_NODE_HEALTH_DEAD
-	})
-	if successorCount < minSuccessorCount {
-		return &pb.LeavePoolResponse{LacksSuccessors: true}, nil
+	var successorCount int
+	var hasStayingNode, isKnownToExit bool
+	for _, node := range c.registry.ListPoolNodes() {
+		if record := node.Record; record.Peer.Name == name {
+			isKnownToExit = record.IsExiting || record.Departure != pb.Departure_DEPARTURE_UNSPECIFIED
+		} else if !record.Draining {
+			if hasStayingNode = hasStayingNode || !record.IsExiting; !isDead(node) {
+				successorCount++
+			}
+		}
 	}
-	if c.state.GetDeparture(request.Peer) < request.Departure {
+	request.LacksSuccessors = successorCount < minSuccessorCount
+	if request.LacksSuccessors && !isKnownToExit || !request.LacksSuccessors && c.state.GetDeparture(request.Peer) < request.Departure {
 		if _, err := c.applyCommand(ctx, &pb.PoolCommand{Kind: &pb.PoolCommand_DepartNode{DepartNode: request}}); err != nil {
 			return nil, c.convertError(err)
 		}
+	}
+	if request.LacksSuccessors {
+		return &pb.LeavePoolResponse{LacksSuccessors: true, HasStayingNode: hasStayingNode}, nil
 	}
 	return &pb.LeavePoolResponse{Builds: c.state.ListBuildsOnNode(name), IsComplete: c.state.GetDeparture(request.Peer) == pb.Departure_DEPARTURE_COMPLETE}, nil
 }

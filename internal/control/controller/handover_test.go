@@ -11,7 +11,7 @@ import (
 )
 
 func TestHandoverNeedsAPeerThatReachesManyMoreNodes(t *testing.T) {
-	// The pool has the nodes a to h, and the build uses a, b and c. Only f has a label.
+	// The pool has the nodes a to h, and the build uses a, b and c. Only f has a label. Those in capitals are alive and draining.
 	record := &pb.BuildRecord{Shards: []*pb.Shard{{Active: &pb.LogConfiguration{Owner: &pb.Peer{Name: "a"}, Backups: []*pb.Peer{{Name: "b"}, {Name: "c"}}}}, {}}}
 	for _, test := range []struct {
 		deadNodes, peerNodes string
@@ -28,6 +28,11 @@ func TestHandoverNeedsAPeerThatReachesManyMoreNodes(t *testing.T) {
 		{"ab", "adefgh", false},
 		{"adegh", "abcdefgh", true},
 		{"adegh", "abcdef", false},
+		{"ABCDEFgh", "abcdefgh", true},
+		{"ABCDEFg", "abcdefgh", true},
+		{"ABCDEFgh", "abcdefg", false},
+		{"ABCDEFgh", "gh", false},
+		{"ABCDgh", "abcdefgh", false},
 	} {
 		var nodes []*pb.NodeStatus
 		for name := range strings.SplitSeq("abcdefgh", "") {
@@ -35,6 +40,7 @@ func TestHandoverNeedsAPeerThatReachesManyMoreNodes(t *testing.T) {
 			if nodes = append(nodes, node); strings.Contains(test.deadNodes, name) {
 				node.Health = pb.NodeHealth_NODE_HEALTH_DEAD
 			}
+			node.Record.Draining = strings.Contains(test.deadNodes, strings.ToUpper(name))
 		}
 		nodes[5].Record.Labels = map[string]string{"os": "macos"}
 		sessions := &pb.NodeSessionList{}

@@ -63,7 +63,7 @@ func (s *poolService) ListQuotas(ctx context.Context, _ *pb.Empty) (*pb.QuotaLis
 	return list, nil
 }
 
-// measureStoredSizes asks the live nodes for the bytes that the builds and uploads of each of users take. users is sorted.
+// measureStoredSizes asks the nodes that any controller hears for the bytes that the builds and uploads of each of users take. users is sorted.
 func (c *controller) measureStoredSizes(ctx context.Context, users ...string) map[string]int64 {
 	builds := map[string][]ids.Build{}
 	for _, reservation := range c.state.ListReservations() {
@@ -75,7 +75,7 @@ func (c *controller) measureStoredSizes(ctx context.Context, users ...string) ma
 		return nil
 	}
 	var nodes []ids.Node
-	for _, node := range c.ListNodes() {
+	for _, node := range c.describeNodes(ctx) {
 		if isAlive(node) && !node.Record.Router {
 			nodes = append(nodes, node.Record.Peer.Name)
 		}

@@ -61,7 +61,10 @@ func (c *controller) changeMember(ctx context.Context, name string, record *pb.A
 	case errors.Is(result.Err, poolstate.ErrSuperseded):
 		return nil
 	case errors.Is(result.Err, poolstate.ErrRepeated):
-		_, err = change()
+		isRefused, err := change()
+		if !isRefused {
+			logAuditRecord(record) // As in applyAuditedCommand
+		}
 		return err
 	case err != nil:
 		return err

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/base/pb"
@@ -16,6 +17,7 @@ import (
 	"allstop/internal/net/identity"
 	"allstop/internal/net/transport"
 	"allstop/internal/net/transport/transporttest"
+	"allstop/test/harness/knownbug"
 )
 
 func createStampedContext(t *testing.T, client testClient) context.Context {
@@ -92,8 +94,7 @@ func TestRaisedLimitStartsQueuedBuilds(t *testing.T) {
 	waitForTerm(t, nodes, queued.Build, 1)
 }
 
-func TestSoleControllerCommitsARecordBeforeASessionActs(t *testing.T) {
-	t.Parallel()
+func startSoleController(t *testing.T) *controller {
 	member := transporttest.NewPool(t).NewMember(identity.RoleController, "sole")
 	c := &controller{state: poolstate.New()}
 	var err error
@@ -106,8 +107,25 @@ func TestSoleControllerCommitsARecordBeforeASessionActs(t *testing.T) {
 	c.name, c.coordinators = "sole", &coordinatorSet{ctx: t.Context()}
 	runInBackground(t, func(ctx context.Context) { _ = c.raft.RunMember(ctx) })
 	waitUntil(t, func() bool { raftStatus, _ := c.raft.GetStatus(); return raftStatus.Ready })
+	return c
+}
+
+func TestSoleControllerCommitsARecordBeforeASessionActs(t *testing.T) {
+	t.Parallel()
+	c := startSoleController(t)
 	require.NoError(t, c.auditExecutionControl(t.Context(), buildAccess{record: &pb.BuildRecord{Id: 1}}, "session", "step", "", func() error {
 		require.Len(t, c.state.ListAuditRecords(1), 1)
 		return nil
 	}))
+}
+
+// The call ends as it does for a client whose coordinator has crashed between the record and the action.
+func TestInterruptedActionWithoutAnEffectHasNoAuditRecord(t *testing.T) {
+	t.Parallel()
+	c := startSoleController(t)
+	require.Error(t, c.auditExecutionControl(t.Context(), buildAccess{record: &pb.BuildRecord{Id: 1}}, "session", "step", "", func() error {
+		return status.Error(codes.Unavailable, "the coordinator has failed")
+	}))
+	require.NoError(t, c.waitForAuditWrites(t.Context()))
+	knownbug.ExpectFailure(t, "K18", 0, len(c.state.ListAuditRecords(1)))
 }

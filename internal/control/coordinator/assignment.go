@@ -14,12 +14,10 @@ type assignmentEncoder struct {
 	offsets        []int
 	indexesByOwner map[ids.Node][]int
 	buffer         []byte
-	// directiveSequence is as in pb.Assignment.
-	directiveSequence uint64
 }
 
-func newAssignmentEncoder(shards []*pb.Shard, directiveSequence uint64) *assignmentEncoder {
-	e := &assignmentEncoder{shards: shards, directiveSequence: directiveSequence, offsets: []int{0}, indexesByOwner: map[ids.Node][]int{}}
+func newAssignmentEncoder(shards []*pb.Shard) *assignmentEncoder {
+	e := &assignmentEncoder{shards: shards, offsets: []int{0}, indexesByOwner: map[ids.Node][]int{}}
 	for index, record := range shards {
 		owner := record.Current.GetOwner()
 		e.summaries = appendShardField(e.summaries, &pb.Shard{
@@ -39,8 +37,8 @@ func appendShardField(buffer []byte, record *pb.Shard) []byte {
 }
 
 // newFrame returns the assignment for node. It is only for encoding, which must precede the next call.
-// build is nil unless this is the first assignment of a node session.
-func (e *assignmentEncoder) newFrame(node ids.Node, build *pb.BuildRecord) *pb.ControllerFrame {
+// build is nil unless this is the first assignment of a node session. directiveSequence is as in pb.Assignment.
+func (e *assignmentEncoder) newFrame(node ids.Node, build *pb.BuildRecord, directiveSequence uint64) *pb.ControllerFrame {
 	e.buffer = e.buffer[:0]
 	offset, isUrgent := 0, false
 	for _, index := range e.indexesByOwner[node] {
@@ -49,7 +47,7 @@ func (e *assignmentEncoder) newFrame(node ids.Node, build *pb.BuildRecord) *pb.C
 		offset = e.offsets[index+1]
 	}
 	e.buffer = append(e.buffer, e.summaries[offset:]...)
-	assignment := &pb.Assignment{Program: build.GetProgram(), IsLowPriority: build.GetOptions().GetIsLowPriority(), IsUrgent: isUrgent, DirectiveSequence: e.directiveSequence}
+	assignment := &pb.Assignment{Program: build.GetProgram(), IsLowPriority: build.GetOptions().GetIsLowPriority(), IsUrgent: isUrgent, DirectiveSequence: directiveSequence}
 	// An encoder copies unknown fields verbatim, and the node decodes these as Assignment.shards.
 	assignment.ProtoReflect().SetUnknown(e.buffer)
 	return &pb.ControllerFrame{Kind: &pb.ControllerFrame_Assignment{Assignment: assignment}}

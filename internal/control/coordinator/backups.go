@@ -33,13 +33,13 @@ type backupKey struct {
 	domains   membership.FailureDomains
 }
 
-// hasReadQuorum reports whether those of backups for which isMissing is false are a read quorum.
-func hasReadQuorum(backups []*pb.Peer, isMissing func(*pb.Peer) bool) bool {
+// hasReadQuorum reports whether those backups of log for which isMissing is false are a read quorum.
+func hasReadQuorum(log *pb.LogConfiguration, isMissing func(*pb.Peer) bool) bool {
 	presentCount := 0
-	for _, backup := range backups {
+	for _, backup := range log.Backups {
 		presentCount += countTrue(!isMissing(backup))
 	}
-	return presentCount >= eventlog.GetReadQuorum(len(backups))
+	return presentCount >= eventlog.GetReadQuorum(len(log.Backups), log.IsCopy)
 }
 
 func countTrue(conditions ...bool) (count int) {
@@ -65,7 +65,9 @@ func (s *backupSet) addBackup(record *pb.NodeRecord) {
 }
 
 // getFatalCount returns how many of an owner and its backupCount backups must fail for no read quorum to remain.
-func getFatalCount(backupCount int) int { return 2 + backupCount - eventlog.GetReadQuorum(backupCount) }
+func getFatalCount(backupCount int) int {
+	return 2 + backupCount - eventlog.GetReadQuorum(backupCount, false)
+}
 
 // countRisks returns the number of the owner's failure domains whose loss leaves no read quorum.
 func (s *backupSet) countRisks() int { return s.holders.CountRisks(getFatalCount(len(s.peers))) }

@@ -10,8 +10,11 @@ import (
 	"allstop/internal/threads/shard"
 )
 
-// reservationTimeout is how long a slot stays reserved for a thread that was ordered to move to it.
+// reservationTimeout is how long a slot and a thread count as taken after an order for them that has no answer. The slot's node keeps the real reservation.
 const reservationTimeout = 200 * time.Millisecond
+
+// moveRetryDelay is how long a node gets no order after one that it could not follow, although its status says that it can.
+const moveRetryDelay = 200 * time.Millisecond
 
 // maxCountedSlotCount bounds the slots of one node that count in a placement, whose time is proportional to them.
 const maxCountedSlotCount = 4096
@@ -43,8 +46,13 @@ type nodeSlots struct {
 	version                  uint64
 	freeCount, reservedCount uint32
 	reservationTime          time.Time
-	movableCounts            map[uint32]uint32
-	maxPriority              uint32
+	// requestedCounts holds, for each shard, the movable threads for which another node has been asked, the last at requestTime.
+	requestedCounts map[uint32]uint32
+	requestTime     time.Time
+	// retryTime is the end of moveRetryDelay.
+	retryTime     time.Time
+	movableCounts map[uint32]uint32
+	maxPriority   uint32
 }
 
 type shardSlots struct {
@@ -54,7 +62,7 @@ type shardSlots struct {
 	node        *nodeSlots
 }
 
-// move is an order to move one thread, and the node that has that thread.
+// move is one step in the move of a thread, and the node that is to take it.
 type move struct {
 	node  ids.Node
 	order *pb.MoveOrder
@@ -91,13 +99,49 @@ func (t *slotTable) applyHeartbeats(nodes nodeIndex) {
 	}
 }
 
-func (t *slotTable) applyStatus(name ids.Node, status *pb.SlotStatus) {
-	if node := t.nodes[name]; node != nil {
-		*node = nodeSlots{
-			status: node.status, version: status.FreeSlots.GetVersion(), freeCount: countFreeSlots(status.FreeSlots, t.isLowPriority),
-			movableCounts: status.MovableCounts, maxPriority: status.MaxPriority,
+// applyStatus returns the answers of status that are to be passed on.
+func (t *slotTable) applyStatus(name ids.Node, status *pb.SlotStatus, now time.Time) (moves []move) {
+	node := t.nodes[name]
+	if node == nil {
+		return nil
+	}
+	*node = nodeSlots{
+		status: node.status, version: status.FreeSlots.GetVersion(), freeCount: countFreeSlots(status.FreeSlots, t.isLowPriority),
+		movableCounts: status.MovableCounts, maxPriority: status.MaxPriority, requestedCounts: node.requestedCounts, requestTime: node.requestTime,
+	}
+	for _, order := range status.Answers {
+		source, target := t.findShard(order.FromShard), t.findShard(order.ToShard)
+		switch {
+		case source == nil || target == nil:
+		case order.Step == pb.MoveStep_MOVE_STEP_MOVE:
+			decrementCount(source.node.requestedCounts, order.FromShard)
+			decrementCount(source.node.movableCounts, order.FromShard)
+			moves = append(moves, move{source.record.Current.Owner.Name, order})
+		case order.Step == pb.MoveStep_MOVE_STEP_RELEASE:
+			if moves = append(moves, move{target.record.Current.Owner.Name, order}); source.countMovableThreads() > 0 {
+				node.retryTime = now.Add(moveRetryDelay)
+			}
+		case order.Step == pb.MoveStep_MOVE_STEP_REFUSE:
+			if decrementCount(source.node.requestedCounts, order.FromShard); node.freeCount > 0 {
+				node.retryTime = now.Add(moveRetryDelay)
+			}
 		}
 	}
+	return moves
+}
+
+func decrementCount(counts map[uint32]uint32, shard uint32) {
+	if counts[shard] > 0 {
+		counts[shard]--
+	}
+}
+
+// findShard returns nil unless the shard id has an owner.
+func (t *slotTable) findShard(id uint32) *shardSlots {
+	if index, found := slices.BinarySearchFunc(t.shards, id, func(entry shardSlots, id uint32) int { return cmp.Compare(entry.record.Id, id) }); found {
+		return &t.shards[index]
+	}
+	return nil
 }
 
 func (n *nodeSlots) countAvailableSlots(now time.Time) uint32 {
@@ -114,16 +158,35 @@ func (n *nodeSlots) reserveSlot(now time.Time) {
 	n.reservedCount, n.reservationTime = n.reservedCount+1, now
 }
 
-func (s shardSlots) countMovableThreads() uint32 { return s.node.movableCounts[s.record.Id] }
+func (s shardSlots) countMovableThreads() uint32 {
+	count := s.node.movableCounts[s.record.Id]
+	if count == 0 {
+		return 0
+	}
+	return count - min(s.node.requestedCounts[s.record.Id], count)
+}
 
-// planMoves assigns a waiting thread to each free slot. The threads with the highest
+func (s shardSlots) addRequest(now time.Time) {
+	if s.node.requestedCounts == nil {
+		s.node.requestedCounts = map[uint32]uint32{}
+	}
+	s.node.requestedCounts[s.record.Id]++
+	s.node.requestTime = now
+}
+
+// planMoves asks for each free slot, on behalf of a waiting thread. The threads with the highest
 // priority go to the nodes with the largest share of free slots.
 func (t *slotTable) planMoves(now time.Time) (moves []move) {
 	var sources, targets []shardSlots
 	for _, entry := range t.shards {
-		if entry.countMovableThreads() > 0 {
+		if entry.node.requestedCounts != nil && now.Sub(entry.node.requestTime) >= reservationTimeout {
+			entry.node.requestedCounts = nil
+		}
+		switch {
+		case now.Before(entry.node.retryTime):
+		case entry.countMovableThreads() > 0:
 			sources = append(sources, entry)
-		} else if entry.node.countAvailableSlots(now) > 0 {
+		case entry.node.countAvailableSlots(now) > 0:
 			targets = append(targets, entry)
 		}
 	}
@@ -139,11 +202,12 @@ func (t *slotTable) planMoves(now time.Time) (moves []move) {
 			if !found || target.node.countAvailableSlots(now) == 0 {
 				return true
 			}
-			source.node.movableCounts[source.record.Id]--
+			source.addRequest(now)
 			// The priority of the remaining threads is unknown until the next status.
 			source.node.maxPriority = 0
 			target.node.reserveSlot(now)
-			moves = append(moves, move{source.record.Current.Owner.Name, &pb.MoveOrder{FromShard: source.record.Id, ToShard: target.record.Id}})
+			order := &pb.MoveOrder{FromShard: source.record.Id, ToShard: target.record.Id, Step: pb.MoveStep_MOVE_STEP_RESERVE}
+			moves = append(moves, move{target.record.Current.Owner.Name, order})
 			return false
 		})
 	}
@@ -190,8 +254,15 @@ func (t *slotTable) reserveShard(name ids.Node, selector map[string]string, now 
 	return []uint32{t.shards[index].record.Id}
 }
 
+// balanceThreads does nothing during a stop, in which no thread can move.
 func (c *Coordinator) balanceThreads() {
-	for _, move := range c.slots.planMoves(time.Now()) {
+	if !c.debug.IsInEpoch() {
+		c.sendMoves(c.slots.planMoves(time.Now()))
+	}
+}
+
+func (c *Coordinator) sendMoves(moves []move) {
+	for _, move := range moves {
 		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Move{Move: move.order}}, move.node)
 	}
 }

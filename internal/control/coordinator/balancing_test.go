@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
-	"allstop/test/harness/knownbug"
 )
 
 // newSlotPool returns a pool in which shard i is on nodes[i], and every node has two slots.
@@ -23,11 +23,11 @@ func newSlotPool(nodeCount int) (*testPool, *slotTable) {
 }
 
 func (p *testPool) reportQueue(table *slotTable, index int, length, priority uint32) {
-	table.applyStatus(p.nodes[index].Record.Peer.Name, &pb.SlotStatus{MovableCounts: map[uint32]uint32{uint32(index): length}, MaxPriority: priority})
+	table.applyStatus(p.nodes[index].Record.Peer.Name, &pb.SlotStatus{MovableCounts: map[uint32]uint32{uint32(index): length}, MaxPriority: priority}, p.now)
 }
 
 func (p *testPool) reportFreeSlots(table *slotTable, index int, count uint32, version uint64) {
-	table.applyStatus(p.nodes[index].Record.Peer.Name, &pb.SlotStatus{FreeSlots: &pb.FreeSlots{Count: count, Version: version}})
+	table.applyStatus(p.nodes[index].Record.Peer.Name, &pb.SlotStatus{FreeSlots: &pb.FreeSlots{Count: count, Version: version}}, p.now)
 }
 
 func listMoves(table *slotTable, now time.Time) (pairs [][2]uint32) {
@@ -62,7 +62,7 @@ func TestMovesFillIdleNodesFirst(t *testing.T) {
 	require.Equal(t, [][2]uint32{{0, 2}, {0, 3}, {0, 1}, {0, 2}, {0, 3}}, listMoves(table, pool.now))
 	require.Equal(t, []shortage{{count: 2, isWaiting: true}}, table.listShortages())
 	require.Empty(t, listMoves(table, pool.now), "the slots are reserved")
-	require.Len(t, listMoves(table, pool.now.Add(reservationTimeout)), 2)
+	require.Len(t, listMoves(table, pool.now.Add(reservationTimeout)), 5, "orders without an answer are repeated")
 }
 
 func TestHeartbeatRevealsSlotThatAnotherBuildHasFreed(t *testing.T) {
@@ -85,18 +85,30 @@ func TestShardNearInputsIsGivenOncePerFreeSlot(t *testing.T) {
 	require.Empty(t, table.reserveShard("node-9", nil, pool.now))
 }
 
-// A heartbeat during a stop counts the slots of frozen commands as free, and a node that has reported being busy does not repeat that.
-func TestStaleHeartbeatAttractsAtMostOneThreadForEachSlot(t *testing.T) {
-	pool, table := newSlotPool(2)
-	pool.reportQueue(table, 0, 10, 0)
-	pool.reportFreeSlots(table, 1, 0, 1)
-	require.Empty(t, listMoves(table, pool.now))
-
-	pool.nodes[1].Load = &pb.NodeLoad{FreeSlots: &pb.FreeSlots{Count: 2, Version: 2}}
-	table.applyHeartbeats(newNodeIndex(pool.nodes))
-	moveCount := 0
-	for _, now := range []time.Time{pool.now, pool.now.Add(reservationTimeout), pool.now.Add(2 * reservationTimeout)} {
-		moveCount += len(listMoves(table, now))
+func TestThreadMovesOnlyToASlotThatItsNodeHasReserved(t *testing.T) {
+	pool, table := newSlotPool(3)
+	answerOrder := func(index int, step pb.MoveStep, status *pb.SlotStatus) []move {
+		status.Answers = []*pb.MoveOrder{{FromShard: 0, ToShard: 1, Step: step}, {FromShard: 9, ToShard: 9, Step: step}}
+		return table.applyStatus(pool.nodes[index].Record.Peer.Name, status, pool.now)
 	}
-	knownbug.ExpectFailure(t, "placement-1", true, moveCount <= 2)
+	requireMove := func(expectedNode ids.Node, expectedStep pb.MoveStep, moves []move) {
+		require.Len(t, moves, 1)
+		require.Equal(t, expectedNode, moves[0].node)
+		require.Equal(t, expectedStep, moves[0].order.Step)
+	}
+	pool.reportQueue(table, 0, 1, 0)
+	pool.reportFreeSlots(table, 1, 1, 1)
+	requireMove("node-1", pb.MoveStep_MOVE_STEP_RESERVE, table.planMoves(pool.now))
+
+	// The node has yet to hear of a resume, so its slot seems free.
+	require.Empty(t, answerOrder(1, pb.MoveStep_MOVE_STEP_REFUSE, &pb.SlotStatus{FreeSlots: &pb.FreeSlots{Count: 1}}))
+	require.Empty(t, table.planMoves(pool.now))
+	pool.now = pool.now.Add(moveRetryDelay)
+	requireMove("node-1", pb.MoveStep_MOVE_STEP_RESERVE, table.planMoves(pool.now))
+	requireMove("node-0", pb.MoveStep_MOVE_STEP_MOVE, answerOrder(1, pb.MoveStep_MOVE_STEP_MOVE, &pb.SlotStatus{}))
+
+	requireMove("node-1", pb.MoveStep_MOVE_STEP_RELEASE, answerOrder(0, pb.MoveStep_MOVE_STEP_RELEASE, &pb.SlotStatus{MovableCounts: map[uint32]uint32{0: 1}}))
+	pool.reportFreeSlots(table, 2, 1, 1)
+	require.Empty(t, table.planMoves(pool.now))
+	requireMove("node-2", pb.MoveStep_MOVE_STEP_RESERVE, table.planMoves(pool.now.Add(moveRetryDelay)))
 }

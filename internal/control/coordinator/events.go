@@ -78,7 +78,7 @@ func (c *Coordinator) applyFrame(node ids.Node, frame *pb.NodeFrame) {
 	case m != nil && frame.GetLeaseRequest() != nil:
 		c.admitLeaseRequest(node, frame.GetLeaseRequest())
 	case m != nil && frame.GetSlotStatus() != nil:
-		c.slots.applyStatus(node, frame.GetSlotStatus())
+		c.sendMoves(c.slots.applyStatus(node, frame.GetSlotStatus(), time.Now()))
 		c.balanceThreads()
 	case m != nil && frame.GetCut() != nil:
 		m.cut = frame.GetCut()

@@ -21,28 +21,49 @@ func TestLogsOfGeneratedPoolsSurviveEveryToleratedFailure(t *testing.T) {
 		for _, node := range pool.nodes {
 			membershiptest.DrawStatus(random, node)
 		}
-		groups := membershiptest.ListToleratedFailures(pool.nodes)
-		if len(groups) == 0 {
-			continue
-		}
-		for range 5 {
-			pool.repairShards(false)
-			pool.reportReady()
-		}
-		require.Empty(t, pool.repairShards(false).changed, "seed %d", seed)
-		largestPair := 0
-		for _, group := range groups {
-			if len(group) <= 2 {
-				largestPair = max(largestPair, len(group))
-			}
-			failed := &testPool{planner: newPlanner(10), shards: pool.shards, ready: pool.ready, now: pool.now}
-			for index, node := range pool.nodes {
-				if failed.nodes = append(failed.nodes, node.CloneVT()); slices.Contains(group, index) {
-					failed.nodes[index].Health = healthDead
-				}
-			}
-			require.Empty(t, failed.repairShards(false).unreadableShards, "seed %d, loss of the nodes %v", seed, group)
-		}
-		require.LessOrEqual(t, int(membership.ComputeTolerance(pool.nodes, nil).NodeCount), largestPair, "seed %d", seed)
+		requireLogsSurviveFailures(t, pool, seed)
 	}
+}
+
+func TestLogsWithoutAnOwnerSurviveEveryToleratedFailure(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(1500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		pool := newTestPool(4+random.IntN(6), 10)
+		for _, node := range pool.nodes {
+			membershiptest.DrawStatus(random, node)
+		}
+		owner := pool.nodes[0]
+		owner.Record.Labels["gpu"], owner.Record.Draining = "yes", false
+		pool.placeThreads(map[string]string{"gpu": "yes"}, 1)
+		owner.Health = healthDead
+		requireLogsSurviveFailures(t, pool, seed)
+	}
+}
+
+// requireLogsSurviveFailures repairs pool, and checks each tolerated failure by itself.
+func requireLogsSurviveFailures(t *testing.T, pool *testPool, seed uint64) {
+	groups := membershiptest.ListToleratedFailures(pool.nodes)
+	if len(groups) == 0 {
+		return
+	}
+	for range 5 {
+		pool.repairShards(false)
+		pool.reportReady()
+	}
+	require.Empty(t, pool.repairShards(false).changed, "seed %d", seed)
+	largestPair := 0
+	for _, group := range groups {
+		if len(group) <= 2 {
+			largestPair = max(largestPair, len(group))
+		}
+		failed := &testPool{planner: newPlanner(10), shards: pool.shards, ready: pool.ready, now: pool.now}
+		for index, node := range pool.nodes {
+			if failed.nodes = append(failed.nodes, node.CloneVT()); slices.Contains(group, index) {
+				failed.nodes[index].Health = healthDead
+			}
+		}
+		require.Empty(t, failed.repairShards(false).unreadableShards, "seed %d, loss of the nodes %v", seed, group)
+	}
+	require.LessOrEqual(t, int(membership.ComputeTolerance(pool.nodes, nil).NodeCount), largestPair, "seed %d", seed)
 }

@@ -98,7 +98,7 @@ func (p *plan) advanceHandover(record *pb.Shard, owner *pb.NodeStatus, readyGene
 	log, successor := handover.Log, p.nodes.findStatus(handover.Log.Owner)
 	canSucceed := p.canSucceed(record, owner, successor)
 	switch {
-	case canSucceed && readyGeneration == log.Generation && hasReadQuorum(log.Backups, p.nodes.isSilent):
+	case canSucceed && readyGeneration == log.Generation && hasReadQuorum(log, p.nodes.isSilent):
 		// An unpublished stop may depend on a hit that only the owner has, such as the end of a stepping thread.
 		if !p.isStopping {
 			p.completeHandover(record, owner, successor)

@@ -100,7 +100,7 @@ func (c *Coordinator) checkLineAnswers(id ids.Shard, nodes nodeIndex) (isComplet
 		_, hasAnswered := answers[peer.Name]
 		return !hasAnswered && !nodes.isDead(peer)
 	}
-	isComplete = hasReadQuorum(active.Backups, func(backup *pb.Peer) bool {
+	isComplete = hasReadQuorum(active, func(backup *pb.Peer) bool {
 		return answers[backup.Name] != pb.LastLinesSource_LAST_LINES_SOURCE_BACKUP
 	})
 	// An owner that is in contact also has the lines that have yet to reach a backup.

@@ -13,6 +13,8 @@ import (
 type member struct {
 	// eventSequence is that of the last events applied.
 	eventSequence uint64
+	// directiveSequence is as in pb.Assignment.
+	directiveSequence uint64
 	// heldReport waits for the log lines and logpoint outputs that precede it.
 	heldReport *receivedReport
 	// stopDirective is the last directive for which an epoch awaited the node's report; nil before the first.
@@ -42,7 +44,7 @@ func (c *Coordinator) resendState(node ids.Node) {
 		// The sequences of a restarted node are lower if its wall clock was set back.
 		m.eventSequence, m.heldReport = 0, nil
 		c.requestMissingCutPart(node, m)
-		c.sendFrame(newAssignmentEncoder(c.shards, c.debug.GetSequence()).newFrame(node, c.record), node)
+		c.sendFrame(newAssignmentEncoder(c.shards).newFrame(node, c.record, m.directiveSequence), node)
 		c.refreshTopology(c.pool.ListNodes())
 		c.debug.HandleSessionStart(node, time.Now())
 	case len(c.shards) > 0:
@@ -72,7 +74,7 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 	var changed []*pb.Shard
 	owners, formerOwners := map[ids.Node]bool{}, map[ids.Node]bool{}
 	// Other nodes only route envelopes to a shard, so a change of its backups or its activation is sent only to its owners.
-	hasNewRoute, changedOwners := false, map[ids.Node]bool{}
+	hasNewRoute, changedOwners, newOwners := false, map[ids.Node]bool{}, map[ids.Node]bool{}
 	for index, record := range shards {
 		if index >= len(c.shards) || c.shards[index] != record {
 			var previous *pb.Shard
@@ -83,7 +85,9 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 			for _, name := range append(listShardNodes(previous), listShardNodes(record)...) {
 				changedOwners[name] = true
 			}
-			hasNewRoute = hasNewRoute || previous == nil || !previous.Current.GetOwner().EqualVT(record.Current.GetOwner())
+			if owner := record.Current.GetOwner(); previous == nil || !previous.Current.GetOwner().EqualVT(owner) {
+				hasNewRoute, newOwners[owner.GetName()] = true, true
+			}
 			// Only the activation of a log makes the owner send its passive state again.
 			if previous == nil || previous.Current != record.Current || previous.Active != record.Active {
 				c.termination.updateShard(record)
@@ -103,16 +107,23 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 	}
 	c.termination.retireShards(findMainShard(shards))
 	c.shards, c.nodes = shards, newNodeIndex(c.pool.ListNodes())
-	changes, table := newAssignmentEncoder(changed, c.debug.GetSequence()), newAssignmentEncoder(shards, c.debug.GetSequence())
+	changes, table := newAssignmentEncoder(changed), newAssignmentEncoder(shards)
+	// updateTopology sends each of newOwners a later directive.
+	sendAssignment := func(encoder *assignmentEncoder, name ids.Node, m *member, build *pb.BuildRecord) {
+		if newOwners[name] {
+			m.directiveSequence = c.debug.GetSequence()
+		}
+		c.sendFrame(encoder.newFrame(name, build, m.directiveSequence), name)
+	}
 	for name := range formerOwners {
 		if c.members[name] == nil && !owners[name] {
 			// The node has left the build, but keeps the state of its shards until they are active elsewhere.
-			c.sendFrame(changes.newFrame(name, nil), name)
+			c.sendFrame(changes.newFrame(name, nil, 0), name)
 		}
 	}
-	for name := range c.members {
+	for name, m := range c.members {
 		if hasNewRoute || changedOwners[name] || formerOwners[name] {
-			c.sendFrame(changes.newFrame(name, nil), name)
+			sendAssignment(changes, name, m, nil)
 		}
 		if !owners[name] {
 			delete(c.members, name)
@@ -124,7 +135,7 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 	for name := range owners {
 		if c.members[name] == nil {
 			c.members[name] = &member{}
-			c.sendFrame(table.newFrame(name, c.record), name)
+			sendAssignment(table, name, c.members[name], c.record)
 		}
 	}
 	c.slots.setShards(shards)

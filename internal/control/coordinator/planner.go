@@ -110,7 +110,7 @@ func (p *plan) reassignShard(record *pb.Shard, owner *pb.NodeStatus) bool {
 		return false
 	}
 	var present []*pb.Peer
-	if owner.Record.Peer.EqualVT(record.Current.GetOwner()) {
+	if owner.Record.Peer.EqualVT(record.Current.GetOwner()) && !record.Current.IsCopy {
 		present = record.Current.Backups
 	}
 	backups := p.nodes.chooseBackups(owner, present)
@@ -122,8 +122,7 @@ func (p *plan) reassignShard(record *pb.Shard, owner *pb.NodeStatus) bool {
 		return true
 	}
 	current := &pb.LogConfiguration{Generation: getNextGeneration(record), Owner: owner.Record.Peer, Backups: backups}
-	current.IsCopy = present != nil && record.Current.IsCopy
-	current.FollowsCrash = record.Active != nil && p.nodes.isDead(record.Active.Owner) && !current.IsCopy
+	current.FollowsCrash = record.Active != nil && p.nodes.isDead(record.Active.Owner)
 	// The first generation starts from nothing, so it is active at once.
 	p.setLogs(record, current, cmp.Or(record.Active, current), renewHandover(record, current))
 	if present == nil {
@@ -145,9 +144,9 @@ func (p *plan) repairShards(readyGenerations map[ids.Shard]uint32, isStopped boo
 		if p.handleUnreadableLog(record, readyGenerations[ids.Shard(record.Id)], now) {
 			continue
 		}
-		if p.nodes.isDead(current.GetOwner()) {
+		if current.GetIsCopy() || p.nodes.isDead(current.GetOwner()) {
 			if !p.reassignShard(record, cmp.Or(p.chooseReplacement(record), p.findDrainingBackup(record))) {
-				p.repairOwnerlessLog(record)
+				p.repairOwnerlessLog(record, readyGenerations[ids.Shard(record.Id)])
 			}
 			continue
 		}
@@ -181,7 +180,7 @@ func (p *plan) isRecovering(record *pb.Shard) bool {
 
 func (p *plan) activateIfReady(record *pb.Shard, readyGeneration uint32) {
 	current := record.Current
-	if current.GetGeneration() == record.Active.GetGeneration() || readyGeneration != current.Generation || !hasReadQuorum(current.Backups, p.nodes.isDead) {
+	if current.GetGeneration() == record.Active.GetGeneration() || readyGeneration != current.Generation || !hasReadQuorum(current, p.nodes.isDead) {
 		return
 	}
 	if current.IsCopy {

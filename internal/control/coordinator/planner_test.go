@@ -357,7 +357,7 @@ func (p *testPool) checkTransition(t *rapid.T, old, record *pb.Shard) {
 	if current.FollowsHandover {
 		require.Same(t, old.Handover.Log, current)
 		require.Same(t, current, record.Active)
-		require.True(t, hasReadQuorum(current.Backups, newNodeIndex(p.nodes).isDead))
+		require.True(t, hasReadQuorum(current, newNodeIndex(p.nodes).isDead))
 		return
 	}
 	require.Equal(t, max(old.GetCurrent().GetGeneration(), old.GetHandover().GetLog().GetGeneration())+1, current.Generation)
@@ -370,7 +370,7 @@ func (p *testPool) checkTransition(t *rapid.T, old, record *pb.Shard) {
 		names[backup.Name] = true
 	}
 	if old.GetCurrent() != nil && !current.Owner.EqualVT(old.Current.Owner) && !current.Owner.EqualVT(record.Active.Owner) {
-		require.True(t, hasReadQuorum(record.Active.Backups, newNodeIndex(p.nodes).isDead), "the new owner cannot seal the log")
+		require.True(t, hasReadQuorum(record.Active, newNodeIndex(p.nodes).isDead), "the new owner cannot seal the log")
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/base/pb"
-	"allstop/test/harness/knownbug"
 )
 
 // newLabeledPool returns a pool whose one shard needs the labels that only its owner has, and that shard's backups.
@@ -56,7 +55,7 @@ func TestDrainedNodeWithoutACopyRecoversNoShard(t *testing.T) {
 	require.NotContains(t, pool.shards[0].Active.Backups, drainedNode.Record.Peer)
 
 	require.Empty(t, pool.killAndRepair(owner))
-	require.Same(t, owner.Record.Peer, pool.shards[0].Current.Owner)
+	require.Equal(t, owner.Record.Peer.Name, pool.shards[0].Current.Owner.Name)
 }
 
 func TestLogIsRepairedWhileAllNodesWithItsLabelsAreDown(t *testing.T) {
@@ -72,11 +71,18 @@ func TestLogIsRepairedWhileAllNodesWithItsLabelsAreDown(t *testing.T) {
 	require.Same(t, owner.Record.Peer, pool.shards[0].Active.Owner)
 }
 
-func TestThreadDoesNotWaitForLabelsThatNoRegisteredNodeHas(t *testing.T) {
+// The pool removes a dead spot node by itself, and the loss of those nodes may cost only time.
+func TestThreadOutlastsTheRemovalOfTheLastNodeWithItsLabels(t *testing.T) {
 	pool, owner, _ := newLabeledPool(t)
 	require.Empty(t, pool.killAndRepair(owner))
 	pool.nodes = slices.DeleteFunc(pool.nodes, func(node *pb.NodeStatus) bool { return node == owner })
-	knownbug.ExpectFailure(t, "labels-1", "", pool.repairShards(false).waitingReason)
+	require.Empty(t, pool.killAndRepair())
+	require.Equal(t, `waiting for a live node with the labels {"os": "linux"}`, pool.repairShards(false).waitingReason)
+
+	restartNode(owner)
+	pool.nodes = append(pool.nodes, owner)
+	require.Empty(t, pool.killAndRepair())
+	require.Same(t, owner.Record.Peer, pool.shards[0].Active.Owner)
 }
 
 func TestCopiedLogSurvivesTheRemainingSpotNodes(t *testing.T) {
@@ -96,5 +102,33 @@ func TestCopiedLogSurvivesTheRemainingSpotNodes(t *testing.T) {
 func TestLogWithoutAnOwnerSurvivesTwoNodes(t *testing.T) {
 	pool, owner, backups := newLabeledPool(t)
 	require.Empty(t, pool.killAndRepair(owner))
-	knownbug.ExpectFailure(t, "ownerless-log-fails-with-two-nodes", "", pool.killAndRepair(backups[0], backups[1]))
+	require.Empty(t, pool.killAndRepair(backups[0], backups[1]))
+	backups[0].Health, backups[1].Health = healthAlive, healthAlive
+	require.Empty(t, pool.killAndRepair())
+	copies := pool.shards[0].Active.Backups
+	require.Empty(t, pool.killAndRepair(pool.findNode(copies[0]), pool.findNode(copies[1])))
+}
+
+func TestReturningOwnerDoesNotWaitForACopy(t *testing.T) {
+	pool, owner, _ := newLabeledPool(t)
+	owner.Health = healthDead
+	pool.repairShards(false)
+	require.True(t, pool.shards[0].Current.IsCopy)
+
+	restartNode(owner)
+	pool.repairShards(false)
+	require.Same(t, owner.Record.Peer, pool.shards[0].Current.Owner)
+	require.False(t, pool.shards[0].Current.IsCopy)
+}
+
+func TestCopyReplacesABackupThatCannotTakeIt(t *testing.T) {
+	pool, owner, _ := newLabeledPool(t)
+	owner.Health = healthDead
+	pool.repairShards(false)
+	backup := pool.findNode(pool.shards[0].Current.Backups[0])
+	backup.Impairment = &pb.Impairment{Kind: pb.ImpairmentKind_IMPAIRMENT_KIND_DISK}
+	pool.repairShards(false)
+	require.Len(t, pool.shards[0].Current.Backups, backupCount)
+	require.NotContains(t, pool.shards[0].Current.Backups, backup.Record.Peer)
+	require.Empty(t, pool.repairShards(false).changed)
 }

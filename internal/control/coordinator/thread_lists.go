@@ -20,6 +20,14 @@ type threadListRequest struct {
 	backup            ids.Node
 }
 
+// getCommitCount returns how many backups of log must list a record for it to be committed. Each backup of an active copy has only committed ones.
+func getCommitCount(log *pb.LogConfiguration) int {
+	if log.IsCopy {
+		return 1
+	}
+	return eventlog.GetWriteQuorum(len(log.Backups), false)
+}
+
 // requestThreadLists asks each backup once for the threads that the open epoch lacks.
 func (c *Coordinator) requestThreadLists() {
 	if !c.debug.HasUnlistedShards() || !c.debug.IsInEpoch() || c.debug.GetPhase() == epoch.PhaseProbing {
@@ -51,9 +59,9 @@ func (c *Coordinator) applyThreadList(node ids.Node, answer *pb.LastLines) {
 		return
 	}
 	c.threadListRequests[request] = true
-	c.backupListings.ApplyListing(c.threads, answer.Threads, eventlog.GetWriteQuorum(len(active.Backups)))
+	c.backupListings.ApplyListing(c.threads, answer.Threads, getCommitCount(active))
 	hasAllLines := c.admitBackupLines(request, answer.Lines)
-	c.debug.HandleBackupListing(ids.Shard(answer.Shard), hasReadQuorum(active.Backups, func(backup *pb.Peer) bool {
+	c.debug.HandleBackupListing(ids.Shard(answer.Shard), hasReadQuorum(active, func(backup *pb.Peer) bool {
 		return !c.threadListRequests[threadListRequest{answer.Shard, active.Generation, backup.Name}]
 	}), hasAllLines, time.Now())
 }
@@ -75,7 +83,7 @@ func (c *Coordinator) admitBackupLines(request threadListRequest, lines []*pb.Lo
 		lastSequences = append(lastSequences, lastSequence)
 	}
 	slices.Sort(lastSequences)
-	committedSequence := lastSequences[len(lastSequences)-eventlog.GetWriteQuorum(len(lastSequences))]
+	committedSequence := lastSequences[len(lastSequences)-getCommitCount(active)]
 	// A line reaches its quorum with this answer, which therefore has it.
 	if committed := slices.DeleteFunc(slices.Clone(lines), func(line *pb.LogLine) bool { return line.Sequence > committedSequence }); len(committed) > 0 {
 		c.appendLines(c.debug.AdmitLines(c.log.receiveLines(committed)))

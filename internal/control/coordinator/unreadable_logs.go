@@ -34,7 +34,7 @@ func (p *plan) handleUnreadableLog(record *pb.Shard, readyGeneration uint32, now
 	needsLog := isOwnerDead || hasMoved && readyGeneration != current.Generation
 	previousOwner := p.nodes.findStatus(active.Owner)
 	switch {
-	case !hasFailed && (hasReadQuorum(active.Backups, p.nodes.isDead) || !needsLog):
+	case !hasFailed && (hasReadQuorum(active, p.nodes.isDead) || !needsLog):
 		delete(p.unrecoverableTimes, id)
 		return false
 	case hasMoved && !p.nodes.isSilent(active.Owner):
@@ -54,7 +54,7 @@ func (p *plan) handleUnreadableLog(record *pb.Shard, readyGeneration uint32, now
 	reason := fmt.Sprintf("cannot recover the threads of %s: %d of its %d backups (%s) failed too, so their event log cannot be proved complete",
 		active.Owner.Name, len(deadNames), len(active.Backups), ids.JoinNodes(deadNames))
 	// A live new owner may have sealed the log before the backups failed. It gets the same time, and its own log is repaired meanwhile.
-	canRecover := !isOwnerDead || previousOwner != nil || hasReadQuorum(active.Backups, func(backup *pb.Peer) bool { return p.nodes.findStatus(backup) == nil })
+	canRecover := !isOwnerDead || previousOwner != nil || hasReadQuorum(active, func(backup *pb.Peer) bool { return p.nodes.findStatus(backup) == nil })
 	p.waitForReturn(record, fmt.Sprintf("%s or its backups (%s)", active.Owner.Name, ids.JoinNodes(deadNames)), canRecover, reason, now)
 	return isOwnerDead
 }
@@ -115,7 +115,7 @@ func joinFirstNames(names []string) string {
 func listStuckOwners(shards []*pb.Shard, nodes nodeIndex) map[ids.Node]bool {
 	names := map[ids.Node]bool{}
 	for _, record := range shards {
-		if owner, active := record.Current.GetOwner(), record.Active; active != nil && !owner.EqualVT(active.Owner) && !hasReadQuorum(active.Backups, nodes.isDead) {
+		if owner, active := record.Current.GetOwner(), record.Active; active != nil && !owner.EqualVT(active.Owner) && !hasReadQuorum(active, nodes.isDead) {
 			names[owner.GetName()] = true
 		}
 	}

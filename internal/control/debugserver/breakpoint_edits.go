@@ -36,7 +36,7 @@ func linkEarlierForms(assigned, previous []*pb.Breakpoint) {
 		if removed[breakpoint.Id] == nil || len(candidates) == 0 {
 			continue
 		}
-		edited, form := candidates[0], &pb.EarlierBreakpointForm{Id: breakpoint.Id, HitCondition: breakpoint.HitCondition}
+		edited, form := candidates[0], &pb.EarlierBreakpointForm{Id: breakpoint.Id, HitCondition: breakpoint.HitCondition, IsLogpoint: breakpoint.LogMessage != ""}
 		edited.EarlierForms = append(append(edited.EarlierForms, breakpoint.EarlierForms...), form)
 		if len(candidates) > 1 {
 			added[getLocation(breakpoint)] = candidates[1:]

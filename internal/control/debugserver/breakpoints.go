@@ -132,7 +132,9 @@ func (s *Server) indexBreakpoints() {
 	for _, session := range s.sessions {
 		for _, breakpoint := range session.saved.Breakpoints {
 			for _, form := range breakpoint.EarlierForms {
-				activateForm(form.Id, form.HitCondition)
+				if activateForm(form.Id, form.HitCondition); form.IsLogpoint {
+					session.logpointIDs[form.Id] = true
+				}
 			}
 			if activateForm(breakpoint.Id, breakpoint.HitCondition); breakpoint.LogMessage != "" {
 				session.logpointIDs[breakpoint.Id] = true

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
 
 	"allstop/internal/base/pb"
 )
@@ -77,5 +78,26 @@ func TestListingHoldsOneLargeValueAtATime(t *testing.T) {
 			return nil
 		}))
 		require.Equal(t, 2*messageCount*valueSize, listedSize)
+	})
+}
+
+func TestAnswerOfANodeThatHasHandedItsShardOverIsNotUsed(t *testing.T) {
+	runTest(t, nil, func(t *testing.T, h *harness) {
+		h.pauseWithBacklog(2)
+		h.modifyState(func() { h.nodes[0].silent, h.nodes[1].ignoresRequests = true, true })
+		listed := startCall(func() error {
+			_, err := h.listMessages(1)
+			return err
+		})
+		h.modifyState(func() { h.nodes[0].silent = false })
+		h.startNodeSession("node-0")
+
+		// node-0 takes the shard, and has yet to report it when node-1 answers without its messages.
+		h.modifyState(func() { h.nodes[1].ignoresRequests, h.nodes[1].messageCount = false, 0 })
+		log := &pb.LogConfiguration{Generation: 2, Owner: h.statuses[0].Record.Peer, FollowsHandover: true}
+		h.record.Shards[1] = &pb.Shard{Id: 1, Current: log, Active: log}
+		h.applyTopology()
+		h.startNodeSession("node-1")
+		requireCode(t, codes.Aborted, <-listed)
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/base/pb"
+	"allstop/test/harness/knownbug"
 )
 
 // The predecessor has answered passes 1 and 3 in shard 0. Its answer to pass 2, in shard 1, was lost.
@@ -40,6 +41,32 @@ func TestRemovedLogpointKeepsItsLastMessages(t *testing.T) {
 		h.admitLines([]*pb.LogLine{{Sequence: 1, LogpointId: ids[0], Text: []byte("x")}})
 		require.Equal(t, []string{"running 0", "logpoint x, lines to 1"}, a.readEvents())
 	})
+}
+
+// listLateMessages returns the events of a session for a logpoint's message that arrives after replacements have replaced it, and after a failover.
+func listLateMessages(h *harness, replacements ...*pb.Breakpoint) []string {
+	h.attachSession("ada", "a")
+	ids, err := h.setBreakpoints("a", &pb.Breakpoint{Function: "main", LogMessage: "x"})
+	require.NoError(h.t, err)
+	_, err = h.setBreakpoints("a", replacements...)
+	require.NoError(h.t, err)
+	h.startNextTerm()
+	reconnected := h.attachSession("ada", "a")
+	reconnected.readEvents()
+	h.admitLines([]*pb.LogLine{{Sequence: 1, LogpointId: ids[0], Text: []byte("x")}})
+	return reconnected.readEvents()
+}
+
+func TestLateMessageOfAnEditedLogpointSurvivesAFailover(t *testing.T) {
+	runTest(t, nil, func(t *testing.T, h *harness) {
+		require.Equal(t, []string{"logpoint x, lines to 1"}, listLateMessages(h, &pb.Breakpoint{Function: "main", LogMessage: "y"}))
+	})
+}
+
+func TestLateMessageOfARemovedLogpointSurvivesAFailover(t *testing.T) {
+	var events []string
+	runTest(t, nil, func(_ *testing.T, h *harness) { events = listLateMessages(h) })
+	knownbug.ExpectFailure(t, "edited-logpoint-loses-messages", []string{"logpoint x, lines to 1"}, events)
 }
 
 // countPasses sends a request for each ordinal from shard 1, and returns the number of hits.

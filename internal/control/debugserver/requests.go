@@ -37,6 +37,8 @@ type nodeRequest struct {
 	response      *pb.NodeResponse
 	// memorySize is that of response.
 	memorySize int
+	// isVoid is set instead of response if the node has handed a shard over since shown.
+	isVoid bool
 }
 
 func (r *nodeRequest) isAnswered() bool { return r.response != nil }
@@ -135,7 +137,8 @@ func (s *Server) HandleSessionStart(node ids.Node, now time.Time) {
 	}
 }
 
-func (t *requestTable) handleResponse(node ids.Node, response *pb.NodeResponse) {
+func (s *Server) handleResponse(node ids.Node, response *pb.NodeResponse) {
+	t := &s.requests
 	if response.IsReplaying {
 		for _, request := range t.pending {
 			if request.node == node {
@@ -143,8 +146,13 @@ func (t *requestTable) handleResponse(node ids.Node, response *pb.NodeResponse) 
 			}
 		}
 	} else if request := t.pending[response.Id]; request != nil && request.node == node {
-		request.response, request.memorySize = response, estimateResponseMemory(response)
 		t.removePending(request)
+		// The answer may lack the threads and messages of a shard that has left the node since the request.
+		if request.isVoid = request.shown != nil && slices.Contains(s.ListPreviousOwners(), node); request.isVoid {
+			delete(t.inspections, request.key)
+			return
+		}
+		request.response, request.memorySize = response, estimateResponseMemory(response)
 		t.cacheAnswer(request)
 	}
 }
@@ -172,11 +180,13 @@ func estimateResponseMemory(response *pb.NodeResponse) int {
 	return size
 }
 
-// waitForAnswer fails with errRevisionEnded if the node falls silent, since a new revision then replaces that of the inspection.
+// waitForAnswer fails with errRevisionEnded if the node falls silent or hands a shard over, since a new revision then replaces that of the inspection.
 // Its timeout counts from the last progress of a replay, which takes as long as the thread has computed.
 func (s *Server) waitForAnswer(ctx context.Context, inspection *nodeRequest) (response *pb.NodeResponse, err error) {
 	reason := "node " + string(inspection.node) + ", which is overloaded or cannot replicate its event log"
-	isOver := func() bool { return inspection.isAnswered() || inspection.shown != s.requests.shown }
+	isOver := func() bool {
+		return inspection.isAnswered() || inspection.isVoid || inspection.shown != s.requests.shown
+	}
 	for seenCount, isDone := 0, false; !isDone && err == nil; {
 		err = s.runWhen(ctx, reason, func() bool { return isOver() || inspection.progressCount > seenCount }, func() error {
 			if seenCount, isDone = inspection.progressCount, isOver(); !isDone {

@@ -226,7 +226,7 @@ func (s *Server) HandleFrame(node ids.Node, frame *pb.NodeFrame, now time.Time) 
 		s.AddPassCounts(&pb.ShardEvents{Shard: uint32(ids.ClientShard), AnsweredPassCounts: kind.GateStatus.AnsweredPassCounts, SatisfiedPassCounts: kind.GateStatus.SatisfiedPassCounts})
 		s.HandleGateStatus(node, kind.GateStatus, now)
 	case *pb.NodeFrame_Response:
-		s.requests.handleResponse(node, kind.Response)
+		s.handleResponse(node, kind.Response)
 		s.advanceFetch(node, now)
 	case *pb.NodeFrame_BreakpointStatus:
 		s.publishBreakpointStatus(kind.BreakpointStatus)

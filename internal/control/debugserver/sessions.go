@@ -47,6 +47,9 @@ func (s *Server) Attach(ctx context.Context, user string, request *pb.AttachRequ
 		if attached, err = s.findSession(user, request.Session); status.Code(err) == codes.NotFound {
 			attached, err = s.createSession(user, request.Session)
 		}
+		if err == nil {
+			s.AddShownHits(request.ShownHits)
+		}
 		if err == nil && (attached.saved.Role != request.Role || attached.saved.Serial != request.Serial) {
 			attached.saved = proto.CloneOf(attached.saved)
 			attached.saved.Role, attached.saved.Serial, attached.saved.Groups = request.Role, request.Serial, request.Groups
@@ -122,6 +125,9 @@ func (s *Server) openStream(session *session, stream *eventStream) error {
 	state := s.describeState()
 	state.LineCounts = maps.Clone(s.output.publishedLineCounts)
 	s.enqueueEvent(session, state)
+	for _, notice := range s.ListStopNotices() {
+		s.enqueueEvent(session, newNotice("%s", notice))
+	}
 	s.sendClientMessages(s.clientMessages...)
 	if notice := s.DescribeMissingBreakpoints(); notice != "" {
 		s.enqueueEvent(session, newNotice("%s", notice))

@@ -16,8 +16,12 @@ import (
 // With isGroupRestart, any number of builds may be lost, so build ids continue from the Unix time in milliseconds.
 // That exceeds every lost id, unless the clock has gone back or the pool has averaged 1,000 builds a second.
 // The history is then unconfirmed until the next ConfirmHistory command.
-func (*State) EncodeMarkerCommand(isRestored, isGroupRestart bool) ([]byte, error) {
-	command := &pb.PoolCommand{Kind: &pb.PoolCommand_AddMarker{AddMarker: rand.Uint64()}, IsGroupRestart: isGroupRestart, IsRestore: isRestored, FailsRunningBuilds: isRestored}
+func (*State) EncodeMarkerCommand(restoredIndexes []uint64, isGroupRestart bool) ([]byte, error) {
+	isRestored := len(restoredIndexes) > 0
+	command := &pb.PoolCommand{
+		Kind: &pb.PoolCommand_AddMarker{AddMarker: rand.Uint64()}, IsGroupRestart: isGroupRestart,
+		IsRestore: isRestored, FailsRunningBuilds: isRestored, RestoredIndexes: restoredIndexes,
+	}
 	if isGroupRestart {
 		command.TimeUnixMs = time.Now().UnixMilli()
 		command.LastBuild = ids.Build(command.TimeUnixMs)
@@ -26,11 +30,17 @@ func (*State) EncodeMarkerCommand(isRestored, isGroupRestart bool) ([]byte, erro
 }
 
 func (s *State) addMarker(command *pb.PoolCommand) {
+	// Each controller proposes a marker for the same restore, and one may be committed long after the pool has accepted new builds.
+	if slices.ContainsFunc(command.RestoredIndexes, func(index uint64) bool { return slices.Contains(s.restoredIndexes, index) }) {
+		s.markers = poolhistory.AppendMarker(s.getHistory(), &pb.HistoryMarker{Id: command.GetAddMarker()})
+		return
+	}
 	marker := &pb.HistoryMarker{Id: command.GetAddMarker(), LastSkippedId: uint64(command.LastBuild), IsRestore: command.IsRestore}
 	s.markers = poolhistory.AppendMarker(s.getHistory(), marker)
 	s.lastBuild = max(s.lastBuild, command.LastBuild)
 	s.isHistoryUnconfirmed = s.isHistoryUnconfirmed || command.IsRestore || command.IsGroupRestart && len(s.nodes) > 0
 	if command.IsRestore {
+		s.restoredIndexes = command.RestoredIndexes
 		s.failRestoredQueuedBuilds(s.lastBuild, command.TimeUnixMs)
 	}
 	if command.FailsRunningBuilds {

@@ -48,7 +48,7 @@ func (s *State) registerNode(record *pb.NodeRecord, timeUnixMs int64) {
 	previous := s.nodes[record.Peer.Name]
 	record.Draining = record.Router || previous.GetDraining() && !previous.GetRouter()
 	if record.Peer.EqualVT(previous.GetPeer()) {
-		record.Departure = previous.Departure
+		record.Departure, record.IsExiting = previous.Departure, previous.IsExiting
 	}
 	s.replayNodeReport(record, timeUnixMs)
 	s.nodes[record.Peer.Name] = record
@@ -87,7 +87,9 @@ func (s *State) departNode(request *pb.NodeDeparture) error {
 	if record == nil || !record.Peer.EqualVT(request.Peer) {
 		return fmt.Errorf("incarnation %d of node %q %w", request.Peer.GetIncarnation(), name, ErrNotFound)
 	}
-	if record.Departure = max(record.Departure, pb.Departure_DEPARTURE_BEGUN); len(s.listBuildsOnNode(name)) == 0 {
+	if request.LacksSuccessors {
+		record.IsExiting = true
+	} else if record.Departure = max(record.Departure, pb.Departure_DEPARTURE_BEGUN); len(s.listBuildsOnNode(name)) == 0 {
 		record.Departure = max(record.Departure, request.Departure)
 	}
 	s.nodes[name] = record

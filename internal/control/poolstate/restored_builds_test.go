@@ -18,12 +18,42 @@ func TestRestoreFailsRunningBuildsThatNeedNoEventLog(t *testing.T) {
 		if test.hasClientAgent {
 			require.NoError(t, s.applyCommand(buildUpdate(&pb.BuildUpdate{Build: build, Term: 1, Shards: []*pb.Shard{{Active: &pb.LogConfiguration{}}}})).Err)
 		}
-		marker, err := s.EncodeMarkerCommand(isRestored, true)
-		require.NoError(t, err)
-		_, err = s.ApplyCommands(s.index+1, [][]byte{marker})
-		require.NoError(t, err)
+		if isRestored {
+			s.applyMarker(7)
+		} else {
+			s.applyMarker()
+		}
 		record, err := s.FindBuild(build)
 		require.NoError(t, err)
 		require.Equal(t, isRestored, record.End.GetState() == pb.BuildState_BUILD_STATE_FAILED)
 	}
+}
+
+func TestLateMarkerOfTheSameRestoreFailsNoBuild(t *testing.T) {
+	s := newTestState(t)
+	s.applyMarker(7)
+	build := s.applyCommand(buildSubmission("ada", "upload", 1)).Record.Id
+	hasFailed := func() bool {
+		record, err := s.FindBuild(build)
+		require.NoError(t, err)
+		return record.End != nil
+	}
+	snapshot := s.encodeSnapshot()
+	s.State = New()
+	require.NoError(t, s.RestoreSnapshot(snapshot))
+
+	s.applyMarker(6, 7)
+	require.False(t, hasFailed())
+	require.Len(t, s.GetHistory().Markers, 2)
+	s.applyMarker(20)
+	require.True(t, hasFailed(), "another restore")
+}
+
+// applyMarker applies the marker of a restart of all controllers.
+func (s *testState) applyMarker(restoredIndexes ...uint64) {
+	marker, err := s.EncodeMarkerCommand(restoredIndexes, true)
+	require.NoError(s.t, err)
+	s.index++
+	_, err = s.ApplyCommands(s.index, [][]byte{marker})
+	require.NoError(s.t, err)
 }

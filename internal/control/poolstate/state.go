@@ -72,6 +72,8 @@ type State struct {
 	requestCount uint64
 	// isHistoryUnconfirmed and hasLostNodeHistory are as in pb.PoolSnapshot.
 	isHistoryUnconfirmed, hasLostNodeHistory bool
+	// restoredIndexes is as in pb.PoolSnapshot.
+	restoredIndexes []uint64
 }
 
 type uploadKey struct {
@@ -277,6 +279,7 @@ func (s *State) EncodeSnapshot() ([]byte, error) {
 
 		IsHistoryUnconfirmed: s.isHistoryUnconfirmed,
 		HasLostNodeHistory:   s.hasLostNodeHistory,
+		RestoredIndexes:      s.restoredIndexes,
 	})
 }
 
@@ -300,7 +303,7 @@ func (s *State) loadSnapshot(snapshot *pb.PoolSnapshot) {
 	s.viewIndex, s.lastBuild, s.maxRunningBuilds = snapshot.ViewIndex, snapshot.LastBuild, snapshot.MaxRunningBuilds
 	s.revocations, s.auditRecords, s.knownNames = snapshot.Revocations, snapshot.AuditRecords, snapshot.KnownNames
 	s.markers, s.commandIndex, s.isHistoryUnconfirmed = snapshot.Markers, snapshot.CommandIndex, snapshot.IsHistoryUnconfirmed
-	s.hasLostNodeHistory = snapshot.HasLostNodeHistory
+	s.hasLostNodeHistory, s.restoredIndexes = snapshot.HasLostNodeHistory, snapshot.RestoredIndexes
 	s.requests, s.requestCount = snapshot.Requests, snapshot.RequestCount
 	s.admission = admissionOrder{snapshot.Admission.GetIsFair(), snapshot.Admission.GetUsers(), snapshot.Admission.GetOvertakingCount()}
 	s.quotas = map[string]*pb.Quota{}

@@ -31,8 +31,16 @@ func (s *Session) startEvents(ctx context.Context, handle func(Event)) context.C
 
 // deliverEvent passes an event of the build to the handler. Threads stay in their past for as long as the stop lasts.
 func (d *eventDelivery) deliverEvent(event Event) {
+	d.deliverEventIf(event, func() bool { return true })
+}
+
+// deliverEventIf calls admitEvent once the handler is idle, and is deliverEvent if that returns true.
+func (d *eventDelivery) deliverEventIf(event Event, admitEvent func() bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if !admitEvent() {
+		return
+	}
 	if event.Stop != nil {
 		event.Stop = event.Stop.KeepPastOf(d.shown)
 	}
@@ -41,7 +49,7 @@ func (d *eventDelivery) deliverEvent(event Event) {
 
 func (d *eventDelivery) deliverEventLocked(event Event) {
 	if event.Stop != nil || event.Kind == EventRunning {
-		d.shown.closeGDB()
+		d.shown.passGDB(event.Stop)
 		d.shown = event.Stop
 	}
 	if d.ctx.Err() == nil {

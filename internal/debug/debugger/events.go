@@ -99,6 +99,9 @@ type eventStream struct {
 	heldLines []*pb.LogLine
 	// endedEpoch is the epoch that repeatResume has ended on this connection, or 0. The stream may still hold revisions of it.
 	endedEpoch ids.Epoch
+	// earlierResume is the last resume or step before this connection, or nil. A failover may have undone it.
+	earlierResume *resumeRequest
+	shownHits     shownHits
 	// confirmMessage does not block.
 	confirmMessage func(sequence uint64)
 }
@@ -108,6 +111,7 @@ func (s *Session) startStream(ctx context.Context, build ids.Build, handle func(
 	streamContext := client.WithLongOutageTimeout(s.startEvents(ctx, handle))
 	stream := &eventStream{
 		session: s, build: build, handle: s.events.deliverEvent, described: make(chan struct{}), attached: make(chan error, 1), lineCounts: map[uint32]uint64{},
+		shownHits: shownHits{},
 	}
 	stream.confirmMessage = func(sequence uint64) { go s.confirmMessage(streamContext, sequence) }
 	s.watchStatus = sync.OnceFunc(func() { go s.reportWaitingReasons(streamContext, stream.handle) })
@@ -194,7 +198,7 @@ func (s mergedEventStream) Recv() (*pb.DebugEvent, error) {
 
 // receiveEvents reads one connection's stream. It returns nil only if the build has ended.
 func (e *eventStream) receiveEvents(ctx context.Context, connection grpc.ClientConnInterface) error {
-	request := &pb.AttachRequest{Build: e.build, Session: e.session.id, Logs: true, LocalCount: PageSize}
+	request := &pb.AttachRequest{Build: e.build, Session: e.session.id, Logs: true, LocalCount: PageSize, ShownHits: e.shownHits.listIdentities()}
 	stream, err := pb.NewDebugServiceClient(connection).Attach(ctx, request, transport.CompressCall)
 	if err != nil {
 		return err
@@ -254,6 +258,7 @@ func (e *eventStream) handleReconnection(ctx context.Context, state *pb.DebugEve
 	e.endedEpoch = 0
 	if snapshot := state.GetStopped(); snapshot != nil {
 		resume, stop := session.getLastResume(), session.GetStop()
+		e.earlierResume = resume
 		// A successor can restore an epoch that a step left without running anything. The user has then moved on to a later stop.
 		isAnswered := resume == nil || stop != nil && resume.stop.classifySnapshot(stop.snapshot) != relationSame
 		if !isAnswered && e.repeatResume(ctx, resume, snapshot) {
@@ -358,8 +363,21 @@ func (e *eventStream) handleSnapshot(snapshot *pb.Snapshot) {
 		kind = EventRenumbered
 	}
 	stop := NewStop(e.session.pool, e.session.program, snapshot)
-	e.session.replaceStop(stop)
-	e.handle(Event{Kind: kind, Stop: stop})
+	e.session.events.deliverEventIf(Event{Kind: kind, Stop: stop}, func() bool {
+		if kind == EventRevised && e.hasEndedEpoch(snapshot.Epoch) {
+			return false
+		}
+		e.session.replaceStop(stop)
+		e.shownHits.addSnapshot(snapshot)
+		return true
+	})
+}
+
+// hasEndedEpoch reports whether the session has ended epoch since the start of this connection. The answer to that request
+// can precede a revision in the stream, which would show the hits again. It waits for a request in progress.
+func (e *eventStream) hasEndedEpoch(epoch ids.Epoch) bool {
+	resume := e.session.getLastResume()
+	return resume != e.earlierResume && resume.endedEpoch == epoch
 }
 
 func (e *eventStream) handleRunning(err error) {

@@ -58,3 +58,14 @@ func TestReconnectionReportsAStepThatAFailoverHasLost(t *testing.T) {
 	pool.sendEvents(newRunningEvent(), nil, inherited)
 	expectSequence(t, notices, "", "Reconnected to the build's coordinator.", "A failover of the coordinator has cancelled the step.")
 }
+
+func TestRevisionThatFollowsTheAnswerToAResumeIsNotShown(t *testing.T) {
+	pool := newFakePool(t)
+	pool.sendEvents(newStoppedEvent(1, 1))
+	session, events := attachRecorder(t, pool)
+	expectSequence(t, events, "stopped 1")
+	require.NoError(t, session.ResumeBuild(t.Context(), session.GetStop()))
+
+	pool.sendEvents(newStoppedEvent(1, 2), newRunningEvent(), newStoppedEvent(2, 1), newStoppedEvent(2, 2))
+	expectSequence(t, events, "running", "stopped 2", "revised 2")
+}

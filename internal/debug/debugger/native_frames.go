@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
@@ -62,6 +63,8 @@ type nativeStacks struct {
 	fetchMutex sync.Mutex
 	sources    sourceFinder
 	variables  nativeVariables
+	// inheritedVariables, unless nil, is that of an earlier revision, and replaces variables.
+	inheritedVariables atomic.Pointer[nativeVariables]
 	// frames maps a thread id to its []NativeFrame.
 	frames sync.Map
 }
@@ -147,7 +150,7 @@ func (s *Stop) joinStacks(ctx context.Context, command *pb.NativeCommand) (frame
 			if group[0].Error != "" {
 				frames = append(frames, newLabelFrame(group[0].Error))
 			}
-			frames = append(frames, newLabelFrame(fmt.Sprintf("%s of process %d: %s", label, process.Pid, formatCommandLine(process.Argv))))
+			frames = append(frames, newLabelFrame(fmt.Sprintf("%s of process %d%s: %s", label, process.Pid, s.describeEarlierRun(command), formatCommandLine(process.Argv))))
 			frames[len(frames)-1].EndsThread = true
 		}
 	}
@@ -158,6 +161,14 @@ func (s *Stop) joinStacks(ctx context.Context, command *pb.NativeCommand) (frame
 		return nil
 	}
 	return append(frames, NativeFrame{Frame: Frame{Function: getBuiltinName(command)}, IsLabel: true})
+}
+
+// describeEarlierRun returns "" unless the thread of command has failed on the client, and command is its earlier run on a node, which only that keeps.
+func (s *Stop) describeEarlierRun(command *pb.NativeCommand) string {
+	if thread, _ := s.GetThread(command.Thread); thread == nil || thread.Node != ids.ClientNode || command.Node == ids.ClientNode {
+		return ""
+	}
+	return fmt.Sprint(" in the earlier run on ", command.Node)
 }
 
 // getBuiltinName returns the label between the native frames of command and the Starlark frames of its thread.

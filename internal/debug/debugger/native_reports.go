@@ -219,7 +219,7 @@ func (s *Stop) writeMergedNativeStacks(text *strings.Builder, commands []*pb.Nat
 				if index == 0 && process.Signal != "" {
 					program += " [" + process.Signal + "]"
 				}
-				addStack(program, formatNativeStack(nativeThread))
+				addStack(program+s.describeEarlierRun(command), formatNativeStack(nativeThread))
 			}
 		}
 	}

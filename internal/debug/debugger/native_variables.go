@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"allstop/internal/base/ids"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
 	"allstop/internal/client/clientagent"
@@ -101,27 +102,41 @@ func (p NativePosition) IsNative() bool { return p != NativePosition{} }
 
 // nativeVariables has the GDB of the process that a Stop has examined last. Each takes a core file on its node, so there is only one.
 type nativeVariables struct {
-	// mutex is held during a query. It guards thread and pid.
+	// mutex is held during a query. It guards thread, pid and node.
 	mutex       sync.Mutex
 	thread, pid uint32
+	node        ids.Node
 	session     atomic.Pointer[gdbmi.Session]
 	// cutCaller is the pool from which a failure cut has been read, or nil.
 	cutCaller Caller
 }
 
+func (s *Stop) getNativeVariables() *nativeVariables {
+	return cmp.Or(s.native.inheritedVariables.Load(), &s.native.variables)
+}
+
+// passGDB closes the GDB of s, unless next is a revision of the same stop. That takes it over, so that a query in progress completes. Either may be nil.
+func (s *Stop) passGDB(next *Stop) {
+	if s == nil || next == nil || s.dump != nil || next.dump != nil || s.snapshot.Build != next.snapshot.Build || s.snapshot.Epoch != next.snapshot.Epoch {
+		s.closeGDB()
+	} else if variables := s.getNativeVariables(); variables != next.getNativeVariables() {
+		next.closeGDB()
+		next.native.inheritedVariables.Store(variables)
+	}
+}
+
 // closeGDB does nothing if s is nil. A later query starts another GDB.
 func (s *Stop) closeGDB() {
 	if s != nil {
-		if session := s.native.variables.session.Load(); session != nil {
+		if session := s.getNativeVariables().session.Load(); session != nil {
 			session.Close()
 		}
 	}
 }
 
-// openGDB returns a GDB that has the state of process pid in this stop.
-func (s *Stop) openGDB(ctx context.Context, thread *Thread, pid uint32) (*gdbmi.Session, error) {
-	v := &s.native.variables
-	if session := v.session.Load(); session != nil && !session.IsClosed() && v.thread == thread.ID && v.pid == pid {
+// openGDB returns a GDB that has the state of process pid in this stop. The caller holds v.mutex.
+func (s *Stop) openGDB(ctx context.Context, v *nativeVariables, thread *Thread, pid uint32) (*gdbmi.Session, error) {
+	if session := v.session.Load(); session != nil && !session.IsClosed() && v.thread == thread.ID && v.pid == pid && v.node == thread.CommandNode {
 		return session, nil
 	}
 	pool, hasPool := cmp.Or(v.cutCaller, s.caller).(clientagent.SessionPool)
@@ -130,7 +145,7 @@ func (s *Stop) openGDB(ctx context.Context, thread *Thread, pid uint32) (*gdbmi.
 	}
 	s.closeGDB()
 	session := gdbmi.StartSession(pool, &pb.SessionStart{Build: s.snapshot.Build, Target: &pb.CommandTarget{Thread: thread.ID, Node: thread.CommandNode}, Pid: pid})
-	v.thread, v.pid = thread.ID, pid
+	v.thread, v.pid, v.node = thread.ID, pid, thread.CommandNode
 	v.session.Store(session)
 	_, err := session.RunCommand(ctx, "-enable-pretty-printing")
 	// As in ListCommands, the core file belongs to this stop if a query of the stop succeeds afterwards.
@@ -145,13 +160,14 @@ func (s *Stop) openGDB(ctx context.Context, thread *Thread, pid uint32) (*gdbmi.
 
 // queryNativeFrame answers query for ScopeLocals or ScopeExpression.
 func (s *Stop) queryNativeFrame(ctx context.Context, thread *Thread, selector Selector, query *pb.Query) (*pb.QueryResult, error) {
-	s.native.variables.mutex.Lock()
-	defer s.native.variables.mutex.Unlock()
+	variables := s.getNativeVariables()
+	variables.mutex.Lock()
+	defer variables.mutex.Unlock()
 	position := selector.Native
 	if position.code.line == 0 && selector.Scope == ScopeLocals {
 		return s.queryTree(newRecord("", "", newLeaf("(unavailable)", "this frame has no debug information")), query), nil
 	}
-	session, err := s.openGDB(ctx, thread, position.pid)
+	session, err := s.openGDB(ctx, variables, thread, position.pid)
 	if err != nil {
 		return nil, err
 	}

@@ -77,14 +77,19 @@ type revisionID struct {
 	revision uint32
 }
 
+// getRevisionID returns the numbers under which the coordinator knew this stop at its last request.
+func (s *Stop) getRevisionID() revisionID {
+	if renumbered := s.renumbered.Load(); renumbered != nil {
+		return *renumbered
+	}
+	return revisionID{s.snapshot.Epoch, s.snapshot.Revision}
+}
+
 // callInEpoch passes call the numbers under which the coordinator knows this stop. If the call is
 // refused because a successor has renumbered the stop, it is repeated with the new numbers.
 func (s *Stop) callInEpoch(ctx context.Context, call func(revisionID) error) error {
 	s = s.GetPresent()
-	id := revisionID{s.snapshot.Epoch, s.snapshot.Revision}
-	if renumbered := s.renumbered.Load(); renumbered != nil {
-		id = *renumbered
-	}
+	id := s.getRevisionID()
 	for {
 		err := call(id)
 		if status.Code(err) != codes.FailedPrecondition {

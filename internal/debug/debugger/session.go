@@ -207,7 +207,7 @@ func (s *Session) requestResume(ctx context.Context, resume *resumeRequest) erro
 	defer s.resumeMutex.Unlock()
 	err := s.sendResume(ctx, resume)
 	if err == nil {
-		s.lastResume = resume
+		resume.endedEpoch, s.lastResume = resume.stop.getRevisionID().epoch, resume
 	}
 	return err
 }
@@ -218,6 +218,8 @@ type resumeRequest struct {
 	thread uint32
 	kind   pb.StepKind
 	native *pb.NativeHit
+	// endedEpoch is the number under which the coordinator knew stop. requestResume sets it.
+	endedEpoch ids.Epoch
 }
 
 func (s *Session) sendResume(ctx context.Context, resume *resumeRequest) error {

@@ -34,12 +34,15 @@ type Session struct {
 	cancel context.CancelCauseFunc
 	inputs chan *pb.SessionInput
 	// results delivers one record for each command.
-	results chan string
+	results chan result
 }
+
+// result is a result record after its leading "^". consoleText is what GDB has printed since the previous one.
+type result struct{ record, consoleText string }
 
 // StartSession returns at once. start needs its build, target and pid. The caller must close the session.
 func StartSession(pool clientagent.SessionPool, start *pb.SessionStart) *Session {
-	s := &Session{inputs: make(chan *pb.SessionInput, 1), results: make(chan string)}
+	s := &Session{inputs: make(chan *pb.SessionInput, 1), results: make(chan result)}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	start.Kind = pb.SessionKind_SESSION_KIND_GDB
 	start.Argv = []string{"--nx", "--interpreter=mi", "-ex", "set may-write-registers off", "-ex", "set may-write-memory off", "-ex", "set print object on"}
@@ -67,19 +70,23 @@ func (c *lastChunk) Write(content []byte) (int, error) {
 }
 
 func (s *Session) readResults(reader io.Reader) error {
-	lines := bufio.NewScanner(reader)
+	lines, consoleText := bufio.NewScanner(reader), []byte(nil)
 	for lines.Buffer(nil, limits.ValueSize); lines.Scan(); {
 		if record, isResult := strings.CutPrefix(lines.Text(), "^"); isResult {
 			select {
-			case s.results <- record:
+			case s.results <- result{record, string(consoleText)}:
 			case <-s.ctx.Done():
 			}
+			consoleText = nil
+		} else if quoted, isText := strings.CutPrefix(lines.Text(), `~"`); isText && len(consoleText) < limits.ValueSize {
+			text, _, _ := parseString(quoted) // Text with an unknown escape is left out.
+			consoleText = append(consoleText, text...)
 		}
 	}
 	return lines.Err()
 }
 
-// RunCommand returns the result of the command that fmt.Sprintf forms. If ctx ends first, or GDB does not answer, so does the session.
+// RunCommand returns the result of the command that fmt.Sprintf forms, with its console output as the text. If ctx ends first, or GDB does not answer, so does the session.
 func (s *Session) RunCommand(ctx context.Context, format string, arguments ...any) (Value, error) {
 	return s.runWithTimeout(ctx, loadTimeout, format, arguments...)
 }
@@ -90,8 +97,10 @@ func (s *Session) runWithTimeout(ctx context.Context, timeout time.Duration, for
 	}
 	s.inputs <- &pb.SessionInput{Stdin: fmt.Appendf(nil, format+"\n", arguments...)}
 	select {
-	case record := <-s.results:
-		return parseResult(record)
+	case received := <-s.results:
+		value, err := parseResult(received.record)
+		value.Text = received.consoleText
+		return value, err
 	case <-time.After(timeout):
 		s.cancel(fmt.Errorf("GDB has not answered within %v, as happens for a container that is not constructed yet", timeout))
 	case <-ctx.Done():

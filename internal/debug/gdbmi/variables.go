@@ -3,6 +3,7 @@ package gdbmi
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -126,11 +127,35 @@ func (f Frame) evaluateExpression(ctx context.Context, expression string) (varia
 	return result, err
 }
 
+// printedNamePattern matches the start of a line of GDB's commands "info args" and "info locals".
+var printedNamePattern = regexp.MustCompile(`(?m)^([\pL_][\pL\pN_]*) = `)
+
+// listLocalNames may repeat a name. Only GDB's console commands list a variable that an optimizer has made a constant.
+func (f Frame) listLocalNames(ctx context.Context) (names []string, _ error) {
+	list, err := f.runCommand(ctx, "-stack-list-variables", "--no-values")
+	if err != nil {
+		return nil, err
+	}
+	for _, element := range list.GetField("variables").Elements {
+		names = append(names, safetext.EscapeLine(element.GetField("name").Text))
+	}
+	for _, kind := range []string{"args", "locals"} {
+		// These settings keep GDB from reading the elements of any value.
+		printed, err := f.runCommand(ctx, "-interpreter-exec", "console "+QuoteArgument("with print raw-values on -- with print max-depth 0 -- info "+kind+" -q"))
+		if err != nil && f.Session.IsClosed() {
+			return nil, err
+		}
+		for _, match := range printedNamePattern.FindAllStringSubmatch(printed.Text, -1) {
+			names = append(names, match[1])
+		}
+	}
+	return names, nil
+}
+
 // listLocals leaves out a variable that an inner one hides.
 func (f Frame) listLocals(ctx context.Context) (locals []variable, _ error) {
-	list, err := f.runCommand(ctx, "-stack-list-variables", "--no-values")
-	for _, element := range list.GetField("variables").Elements {
-		name := safetext.EscapeLine(element.GetField("name").Text)
+	names, err := f.listLocalNames(ctx)
+	for _, name := range names {
 		if slices.ContainsFunc(locals, func(local variable) bool { return local.Name == name }) {
 			continue
 		}

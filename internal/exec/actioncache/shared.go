@@ -66,7 +66,10 @@ func (a *SharedAction) computeKey(relocation fileview.Relocation) Key {
 	}
 	// The host name is left out, as in Bazel's own key. Machines could otherwise share no result.
 	if action := hints.ActionOptions; action != nil {
-		fmt.Fprint(hash, " api ", action.HasNoFallback, action.UserId, action.GroupId)
+		fmt.Fprint(hash, " api ", action.HasNoFallback)
+	}
+	if !hints.IsRelocatable {
+		fmt.Fprint(hash, " ids ", hints.UserId, hints.GroupId)
 	}
 	return Key(hash.Sum(nil))
 }
@@ -203,15 +206,20 @@ func (a *SharedAction) ConfirmResult(ctx context.Context, session *fileview.Sess
 	return true
 }
 
+// maySetTimeZone reports whether the environment, the command line or a script may set TZ. With some values, a compiler looks up no time zone.
+func (a *SharedAction) maySetTimeZone(session *fileview.Session) bool {
+	const assignment = "TZ="
+	return keyvalue.HasKey(a.request.Env, "TZ") || strings.Contains(strings.Join(a.request.Argv, " "), assignment) ||
+		!a.files.Hints.IsRelocatable && session.HasReadText(assignment)
+}
+
 // AddResult caches a successful run in session, or adds to the reason of result why it cannot.
 func (a *SharedAction) AddResult(ctx context.Context, session *fileview.Session, outputs *Outputs, result *pb.CommandResult) {
 	if !a.request.Cache {
 		return
 	}
 	uncacheableReason := session.GetSideEffect()
-	// With a rule in TZ, a compiler that is linked with musl looks up no time zone.
-	hasZone := keyvalue.HasKey(a.request.Env, "TZ")
-	if uncacheableReason == "" && hasZone && session.HasReadText("__DATE__", "__TIME__", "__TIMESTAMP__") {
+	if uncacheableReason == "" && a.maySetTimeZone(session) && session.HasReadText("__DATE__", "__TIME__", "__TIMESTAMP__") {
 		uncacheableReason = "TZ is set, and an input mentions a macro for the date or time"
 	}
 	if uncacheableReason == "" && !a.files.Hints.UsesFileTimes && session.HasDependencyPragma() {

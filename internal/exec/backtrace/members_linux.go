@@ -22,6 +22,8 @@ type match struct {
 	// offset locates a data member in the class that was searched. It is negative for a bit field, and in a virtual base class.
 	offset      int64
 	isInherited bool
+	// hidingClass inherits a static member or an enumerator, and may have a constant of that name that the debug information lacks.
+	hidingClass declaration
 }
 
 // selectDeclarations returns those of declarations, and of their unscoped enumerators, that have the name. It resolves using declarations.
@@ -74,6 +76,9 @@ func (q nameQuery) searchClass(class declaration, depth int) (matches []match, i
 		for index := range partMatches {
 			partMatches[index].offset += getMemberOffset(part)
 			partMatches[index].isInherited = partMatches[index].isInherited || part.Tag == dwarf.TagInheritance
+			if found := partMatches[index]; found.isInherited && isNamedValue(found.declaration) && !isDataMember(found.declaration) && class.isInGCCTemplate() {
+				partMatches[index].hidingClass = class
+			}
 		}
 		// The member of an anonymous union hides those of base classes.
 		if part.Tag == dwarf.TagMember && len(partMatches) > 0 {

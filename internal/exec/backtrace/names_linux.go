@@ -63,8 +63,7 @@ func mayBeHoisted(d, block declaration) bool {
 		return d.Tag == dwarf.TagEnumerator
 	}
 	parent := d.getCanonical().getParent()
-	producer, _ := d.file.findRoot(d.Offset).Val(dwarf.AttrProducer).(string)
-	return block.Tag != dwarf.TagLexDwarfBlock && (parent.hasTag(dwarf.TagLexDwarfBlock) || parent.isBlock() && strings.Contains(producer, "clang"))
+	return block.Tag != dwarf.TagLexDwarfBlock && (parent.hasTag(dwarf.TagLexDwarfBlock) || parent.isBlock() && d.isFromClang())
 }
 
 // resolvedName is the meaning of a name.
@@ -86,7 +85,9 @@ func (p sourcePosition) resolveName(name string) (resolvedName, error) {
 	search := &nameSearch{sourcePosition: p, nameQuery: newQuery(0), fullName: name}
 	found, err := resolvedName{}, error(nil)
 	if identifiers[0] != "" {
-		found, err = search.searchEnclosingScopes()
+		if found, err = search.searchEnclosingScopes(); err == nil {
+			err = search.checkUsingDeclarations(found)
+		}
 	}
 	for index := 1; index < len(identifiers) && err == nil && (found.exists() || index == 1 && identifiers[0] == ""); index++ {
 		if isNamedValue(found.declaration) {
@@ -137,7 +138,7 @@ func (s *nameSearch) addMatches(matches []match, isInFrame, isCertain bool) {
 		if !slices.ContainsFunc(s.matches, func(other resolvedName) bool { return other.isSameEntity(found.declaration) }) {
 			s.matches = append(s.matches, resolvedName{found.declaration, isInFrame})
 		}
-		s.isEnded = s.isEnded || isCertain
+		s.isEnded, s.err = s.isEnded || isCertain, cmp.Or(s.err, found.checkHidingClass())
 	}
 }
 
@@ -288,6 +289,7 @@ func (s *nameSearch) searchEnclosingClass(class declaration) {
 	if len(matches) == 0 && incompleteClass.exists() {
 		s.unknownScope = cmp.Or(incompleteClass.getQualifiedName(), "the enclosing class")
 	}
+	s.searchOmittedMembers(class, len(matches) > 0)
 	// A template does not see the members of a base class that depends on its parameters.
 	s.addMatches(matches, false, len(matches) == 0 || !matches[0].isInherited || !strings.Contains(class.getQualifiedName(), "<"))
 }

@@ -29,6 +29,12 @@ type SiteQuery struct {
 	SystemCalls []uint64
 }
 
+// removeExpressions returns the part of q that determines the addresses of its sites.
+func (q SiteQuery) removeExpressions() SiteQuery {
+	q.Condition, q.LogMessage = "", ""
+	return q
+}
+
 // SiteList answers a SiteQuery for one module.
 type SiteList struct {
 	Sites []Site

@@ -38,6 +38,14 @@ func (s *scope) getFunction() *scope {
 	return s
 }
 
+// getOutermost returns the function around s that is not inlined.
+func (s *scope) getOutermost() *scope {
+	for s.parent != nil {
+		s = s.parent
+	}
+	return s
+}
+
 // unitEntries is the result of one walk over the entries of a unit.
 type unitEntries struct {
 	// scopes has each scope after its parent.
@@ -57,10 +65,12 @@ type unitIndex struct {
 	// getRows returns the rows that begin a statement.
 	getRows    func() []dwarf.LineEntry
 	getEntries func() *unitEntries
+	// isMarked has the addresses at which GCC has marked a statement apart from the position of its first instruction. getRows sets it.
+	isMarked map[uint64]bool
 }
 
 func newUnitIndex(info *debugInfo, unit compileUnit) *unitIndex {
-	u := &unitIndex{compileUnit: unit, info: info}
+	u := &unitIndex{compileUnit: unit, info: info, isMarked: map[uint64]bool{}}
 	u.lines, _ = info.data.LineReader(unit.entry)
 	u.getRows, u.getEntries = sync.OnceValue(u.readRows), sync.OnceValue(u.readEntries)
 	return u
@@ -74,6 +84,9 @@ func (u *unitIndex) readRows() (rows []dwarf.LineEntry) {
 	var sequence []dwarf.LineEntry
 	for row := (dwarf.LineEntry{}); u.lines != nil && u.lines.Next(&row) == nil; {
 		if !row.EndSequence {
+			if last := len(sequence) - 1; last >= 0 && sequence[last].Address == row.Address && sequence[last].IsStmt && !row.IsStmt {
+				u.isMarked[row.Address] = true
+			}
 			sequence = append(sequence, row)
 			continue
 		}

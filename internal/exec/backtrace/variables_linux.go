@@ -59,6 +59,8 @@ func (v *variableScope) FindMember(class condition.Type, name string) (_ conditi
 		return !other.isSameEntity(member.declaration) || isDataMember(other.declaration) && other.offset != member.offset
 	}):
 		return condition.Variable{}, true, fmt.Errorf("several base classes have a member %s", name)
+	case member.hidingClass.exists():
+		return condition.Variable{}, true, member.checkHidingClass()
 	case !isDataMember(member.declaration):
 		variable, err := v.newVariable(name, resolvedName{declaration: member.declaration})
 		return variable, true, err
@@ -128,13 +130,7 @@ func (v *variableScope) findValue(name string, found resolvedName) (definition d
 	return found.declaration, nil, nil
 }
 
-func (v *variableScope) getOutermostFunction() *scope {
-	function := v.innermost
-	for function.parent != nil {
-		function = function.parent
-	}
-	return function
-}
+func (v *variableScope) getOutermostFunction() *scope { return v.innermost.getOutermost() }
 
 // describeFrame copies all expressions, since its result outlives the mapping of the module.
 func (v *variableScope) describeFrame() condition.Frame {

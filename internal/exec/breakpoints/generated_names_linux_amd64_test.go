@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/cpu"
 
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/command"
@@ -138,12 +139,13 @@ func generateNames(t *testing.T, directory string, seed uint64) (logpoints []*pb
 	return logpoints
 }
 
-// A logpoint has the value that its line prints. Only an optimizer or a gap in the debug information allows an error instead.
+// A logpoint and a condition have the value that its line prints. Only an optimizer or a gap in the debug information allows an error instead.
 func TestGeneratedNamesHaveTheValuesOfTheProgram(t *testing.T) {
 	t.Parallel()
 	for _, compiler := range []string{
 		"g++ -g", "g++ -gdwarf-4", "g++ -g -fdebug-types-section", "g++ -g -O2 -fcf-protection", "g++ -g -O2 -flto", "g++ -g -flto", "g++ -g -O1 -gsplit-dwarf",
 		"g++ -gdwarf-4 -O2 -gsplit-dwarf", "g++ -g -O1 -fdata-sections -Wl,--gc-sections", "clang++ -g", "clang++ -g -O2", "clang++ -g -O2 -gsplit-dwarf",
+		"g++ -g -O2 -mavx2 -ffile-prefix-map=$PWD=.", "clang++ -g -O1 -mavx2 -fcf-protection -ffile-prefix-map=$PWD=/usr/src/example",
 	} {
 		for seed := range *nameSeedCount {
 			t.Run(fmt.Sprint(compiler, "/", seed), func(t *testing.T) {
@@ -158,15 +160,21 @@ func compareNames(t *testing.T, compiler string, seed uint64) {
 	if _, err := exec.LookPath(strings.Fields(compiler)[0]); err != nil {
 		t.Skip(err)
 	}
+	if strings.Contains(compiler, "avx2") && !cpu.X86.HasAVX2 {
+		t.Skip("the processor lacks AVX2")
+	}
 	directory := t.TempDir()
 	logpoints := generateNames(t, directory, seed)
-	run := exec.Command("sh", "-c", "$0 -std=c++17 -w -c first.cc second.cc main.cc && $0 *.o -o program && ./program", compiler)
+	run := exec.Command("sh", "-c", "$0 -std=c++17 -w -c first.cc second.cc main.cc && $0 *.o -o program && ./program", strings.ReplaceAll(compiler, "$PWD", directory))
 	run.Dir = directory
 	output, err := run.CombinedOutput()
 	require.NoError(t, err, string(output))
 	printed := strings.Split(string(output), "\n")
 	valueCount, isOptimized := 0, strings.Contains(compiler, "-O")
-	for index, hits := range newFixture(t, command.FreezerSignal).collectHits([]string{filepath.Join(directory, "program")}, logpoints...) {
+	// conditions has a true and a false one for each logpoint with a value.
+	var conditions []*pb.Breakpoint
+	f, argv := newFixture(t, command.FreezerSignal), []string{filepath.Join(directory, "program")}
+	for index, hits := range f.collectHits(argv, logpoints...) {
 		// An optimized line without a statement stands for a later one.
 		messages := listMessages(slices.DeleteFunc(hits, func(hit *pb.Hit) bool { return isOptimized && hit.Native.Frames[0].Line != logpoints[index].Line }), index)
 		assert.True(t, len(messages) > 0 || isOptimized, "no hit for %s", logpoints[index].LogMessage)
@@ -174,10 +182,18 @@ func compareNames(t *testing.T, compiler string, seed uint64) {
 			if !strings.Contains(message, "<error") {
 				valueCount++
 				assert.True(t, slices.Contains(printed, message), "the program has not printed %s", message)
+				name, value, _ := strings.Cut(strings.Fields(message)[1], "=")
+				for _, operator := range []string{" == ", " != "} {
+					conditions = append(conditions, &pb.Breakpoint{File: logpoints[index].File, Line: logpoints[index].Line, Condition: name + operator + value})
+				}
 			} else if !strings.Contains(message, "may mean") && (!isOptimized || !strings.Contains(message, "optimized out")) {
 				t.Error(message)
 			}
 		}
 	}
 	require.Greater(t, valueCount, map[bool]int{false: 2 * len(logpoints) / 3, true: len(logpoints) / 4}[isOptimized], "of %d logpoints", len(logpoints))
+	for index, hits := range f.collectHits(argv, conditions...) {
+		assert.Equal(t, index%2 == 0, len(hits) > 0, conditions[index])
+		assert.False(t, slices.ContainsFunc(hits, func(hit *pb.Hit) bool { return hit.Text != "" }), conditions[index])
+	}
 }

@@ -1,9 +1,7 @@
 package breakpoints_test
 
 import (
-	"context"
 	"os/exec"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,15 +19,26 @@ func TestTrapKeepsAMaskThatGeneratedCodeHasSet(t *testing.T) {
 	knownbug.ExpectFailure(t, "J25", outcome{}, f.waitForOutcome(f.startCommand(argv...)))
 }
 
-func TestExitCodeOfAStaticProgramWithUBSanIsNoReport(t *testing.T) {
+func TestLineHitsInEachCopyOfClang(t *testing.T) {
 	t.Parallel()
-	program, f := compileProgram(t, "gcc -static -fsanitize=undefined plain_failure.c"), newFixture(t, command.FreezerSignal)
-	started, err := f.group.NewCommand()
-	require.NoError(t, err)
-	var hasHit atomic.Bool
-	require.NoError(t, started.StartProcess(t.Context(), command.Process{
-		Argv: []string{program}, RecordsCrashes: true, ReportsAllCrashes: true, HandleHit: func(context.Context, *pb.Hit) { hasHit.Store(true) },
-	}))
-	require.Equal(t, outcome{exitCode: 1}, f.waitForOutcome(started))
-	knownbug.ExpectFailure(t, "V9", false, hasHit.Load())
+	messages := listLoggedMessages(t, compileProgram(t, "clang -g -O2 -w copies.c"), "copies.c", "unrolled", "pass")
+	require.NotEmpty(t, messages)
+	knownbug.AllowFailure(t, "J23", 3, len(messages))
+}
+
+func TestEntryValueBelowAnIndirectCallIsAvailable(t *testing.T) {
+	t.Parallel()
+	messages := listLoggedMessages(t, compileProgram(t, "gcc -g -O2 copies.c"), "copies.c", "entry value", "{depth}")
+	require.Len(t, messages, 1)
+	require.Regexp(t, "^(7|<error: depth is optimized out here>)$", messages[0])
+	knownbug.AllowFailure(t, "J52", "7", messages[0])
+}
+
+func TestCopiedConditionHitsOnceForEachPass(t *testing.T) {
+	t.Parallel()
+	countHits := func(compiler string) int {
+		return len(listLoggedMessages(t, compileProgram(t, compiler+" nested_branches.c"), "nested_branches.c", "two passes", "pass"))
+	}
+	require.Equal(t, 2, countHits("gcc -g"))
+	knownbug.AllowFailure(t, "J23", 2, countHits("gcc -g -O2"))
 }

@@ -2,6 +2,8 @@ package breakpoints_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -62,9 +64,36 @@ func compareValues(t *testing.T, program string, g *programGenerator) {
 		for _, text := range listMessages(hits, index) {
 			values = append(values, regexp.MustCompile(`<[^>]*>`).ReplaceAllString(text, "?"))
 		}
+		// GDB stops only in the first copy of a statement. With further hits, each pass of the program without optimization must have one.
+		if len(values) > len(expected[index]) && isSubsequence(expected[index], values) {
+			passes := listUnoptimizedMessages(t, g, breakpoints[index])
+			assert.True(t, slices.EqualFunc(passes, values, hasEqualKnownFields), "%s has %q, expected %q, in\n%s", locations[index], values, passes, numberLines(g.lines))
+			continue
+		}
 		assert.Equal(t, expected[index], values, "%s in\n%s", locations[index], numberLines(g.lines))
 	}
 	require.Len(t, expected[0], 50)
+}
+
+func isSubsequence(part, whole []string) bool {
+	for _, element := range whole {
+		if len(part) > 0 && part[0] == element {
+			part = part[1:]
+		}
+	}
+	return len(part) == 0
+}
+
+// hasEqualKnownFields compares two messages, except for the fields of actual that are "?".
+func hasEqualKnownFields(expected, actual string) bool {
+	return slices.EqualFunc(strings.Fields(expected), strings.Fields(actual), func(expected, actual string) bool { return actual == expected || actual == "?" })
+}
+
+// listUnoptimizedMessages returns the messages of logpoint in the program of g without optimization.
+func listUnoptimizedMessages(t *testing.T, g *programGenerator, logpoint *pb.Breakpoint) []string {
+	path := filepath.Join(t.TempDir(), "generated.cc")
+	require.NoError(t, os.WriteFile(path, []byte(strings.Join(g.lines, "\n")+"\n"), 0o644))
+	return listMessages(newFixture(t, command.FreezerSignal).collectHits([]string{compileProgram(t, "g++ -g "+path)}, logpoint)[0], 0)
 }
 
 // listMessages returns the message of logpoint breakpointID in each of hits.
@@ -103,4 +132,30 @@ func TestLineOfAnOptimizedLambdaBelongsToIt(t *testing.T) {
 	hits := newFixture(t, command.FreezerSignal).collectHits([]string{compileProgram(t, "g++ -g -O1 lambdas.cc")}, separate, inlined)
 	require.Equal(t, [][]string{{"5"}, {"2"}}, [][]string{listMessages(hits[0], 0), listMessages(hits[1], 1)})
 	require.Equal(t, []int{1, 2}, []int{len(hits[0][0].Native.Frames), len(hits[1][0].Native.Frames)})
+}
+
+// The last copy of the unrolled statement has no instruction, so its mark is at the head of the next loop.
+func TestCopyAtTheHeadOfTheNextLoopRepeatsNoHit(t *testing.T) {
+	t.Parallel()
+	hitCount := len(listLoggedMessages(t, compileProgram(t, "g++ -g -Os adjacent_loops.cc"), "adjacent_loops.cc", "five passes", "pass"))
+	assert.Positive(t, hitCount)
+	assert.LessOrEqual(t, hitCount, 5)
+}
+
+func TestMarkOfAnInlinedHelperRepeatsNoHit(t *testing.T) {
+	t.Parallel()
+	assert.Len(t, listLoggedMessages(t, compileProgram(t, "gcc -g -O1 helpers.c"), "helpers.c", "macro", "pass"), 1)
+}
+
+// GCC gives each branch its own copy of the statements after them.
+func TestLineHitsOnceInEachCopyOfItsStatement(t *testing.T) {
+	t.Parallel()
+	for _, compiler := range []string{"gcc -g", "gcc -g -O2", "gcc -g -O3 -fcf-protection", "gcc -g -O2 -flto"} {
+		program := compileProgram(t, compiler+" copies.c")
+		for marker, expected := range map[string][]string{
+			"copied": {"0", "1", "2", "3"}, "macro": {"0", "1", "2", "3"}, "unrolled": {"0", "1", "2"}, "loop": {"2"}, "split": {"2"},
+		} {
+			assert.Equal(t, expected, listLoggedMessages(t, program, "copies.c", marker, "{pass}"), "%s with %s", marker, compiler)
+		}
+	}
 }

@@ -1,12 +1,15 @@
 package breakpoints_test
 
 import (
+	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/base/pb"
 	"allstop/internal/exec/command"
 	"allstop/test/harness/knownbug"
 )
@@ -56,16 +59,45 @@ func TestNameWithAMisleadingScopeIsAnError(t *testing.T) {
 	assert.Equal(t, []string{"2"}, listLoggedMessages(t, program, "omitted.cc", "no friend", "{height}"))
 }
 
-func TestConstantThatGCCOmitsDoesNotReadAGlobal(t *testing.T) {
+func TestOmittedDeclarationDoesNotExposeAnOuterName(t *testing.T) {
 	t.Parallel()
-	messages := listLoggedMessages(t, compileProgram(t, "g++ -g -std=c++17 omitted.cc"), "omitted.cc", "constant", "{width}")
+	for _, compiler := range []string{"g++ -g", "g++ -gdwarf-4", "g++ -g -flto", "g++ -g -fdebug-types-section", "clang++ -g"} {
+		t.Run(compiler, func(t *testing.T) {
+			t.Parallel()
+			// The first name has its value or is an error. The others have their values.
+			tests := []struct{ marker, template, first, others string }{
+				{"constant", "{width} {::width}", "100", "1"}, {"own parameter", "{Extent} {::Extent}", "500", "3"},
+				{"hidden constant", "{rank} {Unsized::rank}", "300", "0"}, {"hidden constant", "{this->rank} {::sink > 0}", "300", "1"},
+				{"using declaration", "{depth} {config::depth} {height}", "400", "400 2"}, {"unused member", "{total} {height}", "600", "2"},
+			}
+			var logpoints []*pb.Breakpoint
+			for index, test := range tests {
+				logpoints = append(logpoints, findMarker(t, "omitted.cc", test.marker))
+				logpoints[index].LogMessage = test.template
+			}
+			program := compileProgram(t, compiler+" -std=c++17 omitted.cc omitted_member.cc")
+			for index, hits := range newFixture(t, command.FreezerSignal).collectHits([]string{program}, logpoints...) {
+				assert.Regexp(t, "^("+tests[index].first+"|<error: .*>) "+tests[index].others+"$", strings.Join(listMessages(hits, index), ","), tests[index].template)
+			}
+		})
+	}
+}
+
+func TestUsingDeclarationInATemplateHidesALocalVariable(t *testing.T) {
+	t.Parallel()
+	messages := listLoggedMessages(t, compileProgram(t, "g++ -g -std=c++17 omitted.cc"), "omitted.cc", "hidden local", "{depth}")
 	require.Len(t, messages, 1)
-	knownbug.AllowFailure(t, "omitted-declarations", true, messages[0] == "100" || strings.HasPrefix(messages[0], "<error"))
+	knownbug.AllowFailure(t, "omitted-declarations", true, messages[0] == "400" || strings.HasPrefix(messages[0], "<error"))
 }
 
 func TestNamesInRustStayWithinTheirModule(t *testing.T) {
 	t.Parallel()
-	program := compileProgram(t, "rustc -g names.rs")
+	compiler := "rustc -g"
+	// An old rustc gives each module its own unit, and the statics of one without functions cannot be read.
+	if version, _ := exec.Command("rustc", "--version").Output(); regexp.MustCompile(`^rustc 1\.([0-5]\d|6[0-5])\.`).Match(version) {
+		compiler += " -C codegen-units=1"
+	}
+	program := compileProgram(t, compiler+" names.rs")
 	assert.Regexp(t, `^80 200 <error: no variable LIMIT is visible here.*> <error: no variable SIZE is visible here; the program has ::names::disk::SIZE>$`,
 		listLoggedMessages(t, program, "names.rs", "module", "{PORT} {disk::LIMIT} {LIMIT} {SIZE}")[0])
 	assert.Regexp(t, `^70 (9|<error: level may mean .*)$`, listLoggedMessages(t, program, "names.rs", "guard", "{DEPTH} {level}")[0])

@@ -67,6 +67,8 @@ type Process struct {
 	RecordsCrashes bool
 	// AvoidsTracer keeps a client from setting RecordsCrashes, since a tracer slows each signal.
 	AvoidsTracer bool
+	// Timeout, unless 0, is the time after which the caller ends an in-place command. It bounds the time that RecordsCrashes may add.
+	Timeout time.Duration
 	// ProgramObserver, unless nil, does that too, also with IsConsole. It excludes Observer.
 	ProgramObserver ProgramObserver
 	// ExpectsCrash keeps the crashes of the command from HandleHit.

@@ -2,10 +2,12 @@ package command
 
 import (
 	"context"
+	"os"
 	"slices"
 
 	"allstop/internal/base/pb"
 	"allstop/internal/base/wakeup"
+	"allstop/internal/exec/backtrace"
 	"allstop/internal/exec/command/inspector"
 	"allstop/internal/exec/command/kernel"
 	"allstop/internal/exec/command/tracing"
@@ -57,6 +59,7 @@ func runWhileHeld(tracer *tracing.Tracer, tasks ...func()) (isHeld bool) {
 func (t *supervisedTree) newCrashConfig(process Process) inspector.CrashConfig {
 	directory, watchesCrashes, handleHit := t.directory, newTreeBreakpoints(process).config.WatchesCrashes, process.HandleHit
 	config := inspector.CrashConfig{GetDirectory: func() (string, error) { return string(directory), nil }}
+	config.LocateSites = t.platform.locateSites
 	if directory == "" {
 		config.GetDirectory = process.createDirectory
 	}
@@ -86,4 +89,12 @@ func (t *supervisedTree) hasSavedCrashes() bool {
 	}
 	crashes, _ := t.crashes.ListCrashes()
 	return len(crashes) > 0
+}
+
+// locateSites is inspector.CrashConfig.LocateSites.
+func (p *linuxPlatform) locateSites(ctx context.Context, file *os.File, queries []backtrace.SiteQuery) []backtrace.SiteList {
+	unwinder := p.newUnwinder(ctx)
+	defer unwinder.Close()
+	lists, _ := unwinder.LocateSites(file, file.Name(), nil, queries, func(string) *os.File { return nil }) // The file then has no known sites.
+	return lists
 }

@@ -26,6 +26,22 @@ func (u DiskUsage) computeFraction(limit DiskUsage) float64 {
 // EnforceDiskLimit measures the disk usage of all commands. Among the commands of the groups that exceed limit, it kills the
 // largest and removes its files. It reports whether it has killed a command. Calls must not overlap.
 func (r *Runner) EnforceDiskLimit(limit DiskUsage) bool {
+	largestCommand, buildUsage := r.findExcessCommand(limit)
+	if largestCommand != nil {
+		largestCommand.discardFiles(fmt.Sprintf("the command was killed, because the node's disk is nearly full and the commands of its build take %d bytes "+
+			"in %d files there; the limits are then %d bytes and %d files", buildUsage.Size, buildUsage.FileCount, limit.Size, limit.FileCount))
+	}
+	return largestCommand != nil
+}
+
+// IsDiskLimitExceeded reports whether EnforceDiskLimit would kill a command.
+func (r *Runner) IsDiskLimitExceeded(limit DiskUsage) bool {
+	largestCommand, _ := r.findExcessCommand(limit)
+	return largestCommand != nil
+}
+
+// findExcessCommand returns the largest command of the groups that exceed limit, or nil, and the usage of its group.
+func (r *Runner) findExcessCommand(limit DiskUsage) (largestCommand *Command, buildUsage DiskUsage) {
 	var groups [][]*Command
 	r.mutex.Lock()
 	for group := range r.groups {
@@ -34,8 +50,7 @@ func (r *Runner) EnforceDiskLimit(limit DiskUsage) bool {
 		}))
 	}
 	r.mutex.Unlock()
-	var largestCommand *Command
-	var largestUsage, buildUsage DiskUsage
+	var largestUsage DiskUsage
 	for _, commands := range groups {
 		usages, total := make([]DiskUsage, len(commands)), DiskUsage{}
 		for index, c := range commands {
@@ -48,11 +63,7 @@ func (r *Runner) EnforceDiskLimit(limit DiskUsage) bool {
 			}
 		}
 	}
-	if largestCommand != nil {
-		largestCommand.discardFiles(fmt.Sprintf("the command was killed, because the node's disk is nearly full and the commands of its build take %d bytes "+
-			"in %d files there; the limits are then %d bytes and %d files", buildUsage.Size, buildUsage.FileCount, limit.Size, limit.FileCount))
-	}
-	return largestCommand != nil
+	return largestCommand, buildUsage
 }
 
 func (c *Command) listWritablePaths() []string {

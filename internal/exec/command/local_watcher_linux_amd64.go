@@ -27,6 +27,7 @@ const maxFollowedCallCount = 100_000
 //   - A program that gains privileges is executed again without the tracer.
 //   - A program that has inspector.MentionsTracing, in its file, arguments or environment, stops at each system call. The target of
 //     its ptrace is lent to it, and a process whose status file it opens is released.
+//   - A thread without breakpoints is released at its next signal once the command has exhausted its stopBudget.
 //
 // Only the tracer's thread uses it, except for isFollowed.
 type localWatcher struct {
@@ -49,6 +50,7 @@ type localWatcher struct {
 	isCreatingTracer map[int]bool
 	// reexecutions is indexed by tid.
 	reexecutions map[int]*reexecution
+	stopBudget   stopBudget
 }
 
 // startLocalWatcher must precede the start of the command by the supervisor's thread launcherTID.
@@ -60,6 +62,7 @@ func (t *supervisedTree) startLocalWatcher(launcherTID int, process Process) {
 		tracer: t.tracer, crashes: t.crashes, server: intercept.NewServer(intercept.Config{}), launcherTID: launcherTID, checkReports: t.newReportCheck(),
 		callCounts: map[int]int{}, isCreatingTracer: map[int]bool{}, reexecutions: map[int]*reexecution{}, testGroup: &t.testGroup,
 		programs: newProgramReporter(process.ProgramObserver, t.tracer), outlivesAgent: process.DeletesPartialOutputs,
+		stopBudget: stopBudget{timeout: process.Timeout},
 	}
 	watch := &tracing.Watch{
 		LauncherTID: launcherTID, Options: watchOptions, FollowsSystemCalls: w.followsSystemCalls, HandleEvent: w.handleEvent, HandleStop: w.handleStop,
@@ -96,13 +99,24 @@ func (w *localWatcher) handleStop(stop tracing.Stop) (isHeld bool) {
 	if w.shortages != nil && w.shortages.handleStop(stop) {
 		return true // The command never sees the refusal.
 	}
+	if !stop.IsSystemCall() {
+		w.stopBudget.recordStop()
+	}
 	if stop.GetPendingSignal() == 0 || stop.TID == w.launcherTID {
 		return false
 	}
 	w.server.UndoInterruption(stop.TID, func() bool {
 		return !kernel.HasSignal(kernel.ReadThreadStatus(stop.TID), "SigCgt:", stop.Status.StopSignal())
 	})
-	return w.crashes.HandleSignal(stop) || runWhileHeld(w.tracer, w.testGroup.findInterruptDelay(stop))
+	if w.crashes.HandleSignal(stop) || runWhileHeld(w.tracer, w.testGroup.findInterruptDelay(stop)) {
+		return true
+	}
+	// The exit of a child is a signal too, so this also releases a thread that starts very many.
+	if w.stopBudget.isExhausted() && !w.tracer.IsFollowed(stop.TID) {
+		w.recordFailure(errors.New("the agent has stopped watching a thread that has had too many signals or children for the timeout of its command"))
+		w.tracer.ReleaseStoppedThread(stop.TID)
+	}
+	return false
 }
 
 // handleEvent implements tracing.Watch.HandleEvent.

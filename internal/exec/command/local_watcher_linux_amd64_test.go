@@ -60,6 +60,66 @@ func TestInPlaceCommandDoesNotNoticeItsTracer(t *testing.T) {
 	}
 }
 
+// The budget of a timeout of 1 s is 1,000 stops.
+func TestTracerReleasesAProcessBeforeItsStopsUseUpTheTimeout(t *testing.T) {
+	t.Parallel()
+	// A program that mentions the name of the field is released from the tracer.
+	const printTracer = `while read name value; do case $name in Tra*:) test $value = 0 && echo released || echo traced; esac; done </proc/$$/status; echo $count`
+	for name, test := range map[string]struct {
+		timeout        time.Duration
+		body, expected string
+	}{
+		"signals":      {time.Second, "kill -USR1 $$", "released\n2000\n"},
+		"children":     {time.Second, "(:); count=$((count+1))", "released\n2000\n"},
+		"long timeout": {time.Minute, "kill -USR1 $$", "traced\n2000\n"},
+		"no timeout":   {0, "kill -USR1 $$", "traced\n2000\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			script := "count=0; trap 'count=$((count+1))' USR1; for index in $(seq 2000); do " + test.body + "; done; " + printTracer
+			output, _ := runInPlaceUntilEnd(t, newInPlaceGroup(t, FreezerAuto), Process{WorkPath: t.TempDir(), RecordsCrashes: true, Timeout: test.timeout}, script)
+			require.Equal(t, test.expected, output)
+		})
+	}
+}
+
+// The writer blocks in a partial write. It is left alone, or gets a signal that it ignores once the budget is exhausted.
+const signalledWriterProgram = `#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+static int ends[2];
+static char buffer[1 << 20], sink[1 << 20];
+static void handle_signal(int number) {}
+static void *write_buffer(void *unused) {
+    long size = write(ends[1], buffer, sizeof buffer);
+    close(ends[1]);
+    return (void *)size;
+}
+int main(int argc, char **argv) {
+    pthread_t writer;
+    void *written_size;
+    int queued_size = 0;
+    signal(SIGUSR1, handle_signal);
+    if (pipe(ends) || pthread_create(&writer, 0, write_buffer, 0)) return 1;
+    while (!ioctl(ends[0], FIONREAD, &queued_size) && queued_size == 0) usleep(1000);
+    for (int index = 0; index < 2000; index++) raise(SIGUSR1);
+    if (argc > 1) pthread_kill(writer, SIGWINCH);
+    while (read(ends[0], sink, sizeof sink) > 0) {}
+    pthread_join(writer, &written_size);
+    printf("%ld", (long)written_size);
+}
+`
+
+func TestReleaseForTheTimeoutShortensNoTransfer(t *testing.T) {
+	t.Parallel()
+	program := compileProgram(t, signalledWriterProgram)
+	for _, argument := range []string{"", "signal"} {
+		output, _ := runInPlaceUntilEnd(t, newInPlaceGroup(t, FreezerAuto), Process{WorkPath: t.TempDir(), RecordsCrashes: true, Timeout: time.Second}, "exec "+program+" "+argument)
+		require.Equal(t, "1048576", output, argument)
+	}
+}
+
 func TestInPlaceLeakChecksPassDuringFreezes(t *testing.T) {
 	harness.SkipWithoutPrograms(t, "cc")
 	runInPlaceForFreezers(t, func(t *testing.T, group *Group) {

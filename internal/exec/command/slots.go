@@ -23,7 +23,7 @@ const (
 // Light users are served first. Ties go to the user with the smallest share, then to that user's account with the smallest
 // share, and then to the oldest request. Within an account, requests are served by ascending rank, and then by age. If the
 // next request does not fit, no other is granted, so that requests for many slots do not starve. The slots of a frozen
-// account count as free, so after a thaw more slots than capacity may be in use for a while. So do those of an
+// account count as free, except as in countUsableSlots, so after a thaw more slots than capacity may be in use for a while. So do those of an
 // account with a blocking wait, but only for other accounts.
 //
 // The command of a light user also gets a higher CPU priority than those of heavy users, and may take a slot beyond capacity.
@@ -219,7 +219,7 @@ func (s *slotScheduler) grantRequests() {
 func (s *slotScheduler) grantNormalRequests(now time.Time) (isWaiting bool) {
 	yieldableCount := s.countYieldableSlots()
 	for request := s.findNextRequest(false); request != nil; request = s.findNextRequest(false) {
-		account, capacity, activeCount := request.account, s.capacity, s.countActiveSlots()-yieldableCount
+		account, capacity, activeCount := request.account, s.countUsableSlots(), s.countActiveSlots()-yieldableCount
 		if request.isLight = s.isLight(account); request.isLight && request.count == 1 && s.mayExceedCapacity(account, now) {
 			// Thaws can take heavy users beyond the capacity, and that must not use up the extra slots.
 			if heavyCount := activeCount - s.countLightSlots(); heavyCount > 0 {
@@ -333,12 +333,26 @@ func (s *slotScheduler) countActiveSlots() (count int) {
 	return count
 }
 
-func (s *slotScheduler) getFreeCount() int { return max(s.capacity-s.countActiveSlots(), 0) }
+// countUsableSlots returns the capacity, less the slots of frozen accounts while memory is short and has no room for one more command.
+// Their commands keep their memory, so each stop would otherwise add a node's worth of commands, until the kernel kills some.
+func (s *slotScheduler) countUsableSlots() int {
+	count := s.capacity
+	if s.yields.isMemoryShort && s.extraSlotCount == 0 {
+		for account := range s.accounts {
+			if account.frozen {
+				count -= account.usedCount - account.freezingCount
+			}
+		}
+	}
+	return count
+}
+
+func (s *slotScheduler) getFreeCount() int { return max(s.countUsableSlots()-s.countActiveSlots(), 0) }
 
 // countAvailableSlots returns the number of slots that a request of that priority would get at once.
 func (s *slotScheduler) countAvailableSlots(isLow bool) int {
 	if isLow {
 		return s.getFreeCount()
 	}
-	return max(s.capacity-s.countActiveSlots()+s.countYieldableSlots(), 0)
+	return max(s.countUsableSlots()-s.countActiveSlots()+s.countYieldableSlots(), 0)
 }

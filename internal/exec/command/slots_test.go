@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/exec/command/kernel"
-	"allstop/test/harness/knownbug"
 )
 
 func isGranted(request *slotRequest) bool {
@@ -214,10 +213,18 @@ func TestStopNeitherMakesAHeavyUserLightNorTakesTheExtraSlots(t *testing.T) {
 
 // Each slot stands for a share of the node's memory, which a frozen command keeps.
 func TestStoppedBuildsLendNoSlotsWithoutFreeMemory(t *testing.T) {
-	scheduler := newSlotScheduler(1)
-	var stopped, running slotAccount
-	require.True(t, isGranted(scheduler.requestSlots(&stopped, 1, 0, &yieldState{})))
-	scheduler.setFrozen(&stopped, true)
-	require.Zero(t, scheduler.extraSlotCount)
-	knownbug.ExpectFailure(t, "K26", false, isGranted(scheduler.requestSlots(&running, 1, 0, &yieldState{})))
+	for _, isLow := range []bool{false, true} {
+		runner := &Runner{slots: newSlotScheduler(2)}
+		scheduler, stopped, running := &runner.slots, &slotAccount{}, &slotAccount{isLow: isLow}
+		require.True(t, isGranted(scheduler.requestSlots(stopped, 1, 0, &yieldState{})))
+		scheduler.setFrozen(stopped, true)
+		runner.SetFreeMemoryShare(minFreeMemoryShare / 2)
+		require.Equal(t, 1, runner.GetFreeSlots())
+		require.True(t, isGranted(scheduler.requestSlots(running, 1, 0, &yieldState{})))
+		waiting := scheduler.requestSlots(running, 1, 0, &yieldState{})
+		require.False(t, isGranted(waiting))
+
+		runner.SetFreeMemoryShare(minFreeMemoryShare)
+		require.True(t, isGranted(waiting))
+	}
 }

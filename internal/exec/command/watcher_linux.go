@@ -47,10 +47,10 @@ func (t *supervisedTree) startWatcher(reply supervisor.Reply, workPath string, o
 	config.Layers, _ = observer.(intercept.LayerInspector)
 	if w.answersCalls = t.test != nil || config.UnifiesDevices; t.test != nil {
 		config.Statuses, _ = observer.(intercept.StatusTranslator)
-		config.InterruptThread = w.interruptThread
 	}
+	config.InterruptThread = w.interruptThread
 	watch := &tracing.Watch{LauncherTID: w.launcherTID, KeepsStoppedProcesses: w.isObserved, Options: w.getOptions(), HandleEvent: w.handleEvent, HandleStop: w.handleStop}
-	watch.AnswersListings = config.Statuses != nil
+	watch.AnswersListings = config.Statuses != nil || config.UnifiesDevices
 	if w.shortages = t.shortages; w.shortages != nil {
 		w.shortages.extendWatch(watch, &config, w.hasListener)
 	}
@@ -118,6 +118,10 @@ func (w *watcher) handleStop(stop tracing.Stop) (isHeld bool) {
 	}
 	switch event := stop.GetEvent(); {
 	case stop.IsSystemCall():
+		// The stop at the exit of a call replaces that of the PTRACE_INTERRUPT for its reply.
+		if w.server.HasPendingReply(stop.TID) {
+			w.server.UndoInterruption(stop.TID, func() bool { return false })
+		}
 	case event == unix.PTRACE_EVENT_SECCOMP:
 		report := w.server.PrepareStoppedCall(stop.TID)
 		go func() {

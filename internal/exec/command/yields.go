@@ -137,7 +137,7 @@ func (s *slotScheduler) grantLowRequest(now time.Time) (isGranted, isWaiting boo
 	} else if request = s.findNextRequest(true); request == nil {
 		return false, false
 	}
-	if s.countActiveSlots()+request.count > s.capacity {
+	if s.countActiveSlots()+request.count > s.countUsableSlots() {
 		return false, true
 	}
 	if index >= 0 {

@@ -1,11 +1,6 @@
 package fileview
 
 import (
-	"errors"
-	"io/fs"
-	"os"
-	"strings"
-
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/intercept"
 )
@@ -45,10 +40,4 @@ func (s *Session) refreshDirectoryTime(e *entry) error {
 	e.fact, e.hasPresentTime = fact, true
 	_, err = s.updateNode(e.parent.layerNode, e.getName(), fact)
 	return err
-}
-
-// IsLowerDirectory implements intercept.LayerInspector.
-func (s *Session) IsLowerDirectory(path string) bool {
-	_, err := os.Lstat(s.getUpperLayer() + path)
-	return errors.Is(err, fs.ErrNotExist) && !strings.HasSuffix(path, deletedSuffix)
 }

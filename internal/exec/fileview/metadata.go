@@ -16,10 +16,14 @@ import (
 // A node shows no extended attributes, and its changes carry neither those nor the times of directories and links.
 // A command that could tell the difference runs on its client.
 
-// checkAttributes fails if the command may read the extended attributes of fact, which may be nil. A compilation does not.
+// checkAttributes fails if the command may read the extended attributes or special mode bits of fact, which may be nil. A compilation does not.
 func (u *UserFiles) checkAttributes(fact *pb.FileFact) error {
-	if fact.GetHasAttributes() && len(u.Hints.PreprocessorArgv) == 0 {
+	switch {
+	case len(u.Hints.PreprocessorArgv) > 0:
+	case fact.GetHasAttributes():
 		return &InputError{Path: fact.Path, cause: errors.New("it has extended attributes, which a node does not show")}
+	case fact.GetHasSpecialMode() && !u.Hints.IsTest && !u.Hints.ActionOptions.GetHasNoFallback():
+		return &InputError{Path: fact.Path, cause: errors.New("it has the setuid, setgid or sticky bit, which a node does not show")}
 	}
 	return nil
 }

@@ -82,7 +82,9 @@ type entry struct {
 	isNameReleased bool
 	// isCopiedUp is set once checkFirstWrite has examined the entry.
 	isCopiedUp bool
-	// isLocked is set once a test has used an advisory lock of the file of fact.
+	// hasRelinkedChild is set if the command may have added or removed an entry of the directory.
+	hasRelinkedChild bool
+	// isLocked is set once the command has used an advisory lock of the file of fact.
 	isLocked bool
 	// isResolved is set once a lookup has ended at the entry.
 	isResolved bool
@@ -111,7 +113,11 @@ func (s *Session) usePath(tid int, name string, effect intercept.Effect) (*entry
 	if err := cmp.Or(s.checkMetadataUse(e, effect), s.checkReplacedOutput(e, effect)); err != nil {
 		return nil, err
 	}
-	e.isLocked = e.isLocked || effect&intercept.Locks != 0 && e.fact != nil && !e.isNameReleased
+	if effect&intercept.Locks != 0 && e.fact != nil && !e.isNameReleased && !s.getActionOptions().GetHasNoFallback() {
+		e.isLocked = true
+		s.recordSideEffect("it used a lock of " + strconv.Quote(e.path))
+	}
+	e.parent.hasRelinkedChild = e.parent.hasRelinkedChild || effect&intercept.Relinks != 0 || effect&(intercept.Creates|intercept.Writes) != 0 && !e.exists()
 	if err := s.refreshDirectoryTimes(e, effect); err != nil {
 		return nil, err
 	}

@@ -160,8 +160,8 @@ func (u *UserFiles) StartSession(ctx context.Context, process *command.Process, 
 	if err := session.attachProcess(process, killProcesses); err != nil {
 		return session, err
 	}
-	// With a volume, the layers are on two file systems. Known compilers, linkers and archivers compare devices only to identify a file.
-	process.Overlay.UnifiesDevices = process.LayerDirectory != "" && !u.Hints.IsTest && !u.Hints.IsRelocatable
+	// Known compilers, linkers and archivers compare devices only to identify a file.
+	process.Overlay.UnifiesDevices = !u.Hints.IsTest && !u.Hints.IsRelocatable
 	return session, nil
 }
 
@@ -252,7 +252,7 @@ func (s *Session) HandlePath(tid int, name string, effect intercept.Effect) erro
 	err = cmp.Or(err, s.countCall(), s.checkRename(e, effect), s.checkDirectoryMode(e), s.checkProcessPath(tid, e, effect), s.checkFirstWrite(tid, e, effect),
 		s.checkTerminalUse(e, effect))
 	if err == nil {
-		err = s.trackOriginal(tid, e, effect)
+		err = cmp.Or(s.trackOriginal(tid, e, effect), s.prepareDirectoryRename(tid, e, effect))
 	}
 	if err != nil && s.ctx.Err() == nil {
 		s.failCommand(err)

@@ -18,7 +18,14 @@ import (
 // the client lacks or withholds it, if it is newer than the frame's module or has more than sizeLimit bytes, or if the client is unreachable.
 func (u *UserFiles) ReadSource(ctx context.Context, frame *pb.NativeFrame, sizeLimit int) (clientPath string, content []byte) {
 	fact := u.findSource(ctx, frame.File)
-	if fact == nil || fact.Size > int64(sizeLimit) || !backtrace.CanBeSource(frame, fact.ModifiedNs) {
+	if fact == nil {
+		// The sources of an action's program are outside its roots.
+		if fact = u.ReadCompiledSource(ctx, frame); fact != nil && len(fact.Content) <= sizeLimit {
+			return fact.Path, fact.Content
+		}
+		return "", nil
+	}
+	if fact.Size > int64(sizeLimit) || !backtrace.CanBeSource(frame, fact.ModifiedNs) {
 		return "", nil
 	}
 	file, err := u.provideFile(ctx, fact, "")

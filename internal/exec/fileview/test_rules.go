@@ -143,23 +143,33 @@ func (s *Session) checkFirstWrite(tid int, e *entry, effect intercept.Effect) er
 	return nil
 }
 
-// CheckTestOutputs returns an error if a test, which must have ended, has left a file that its client cannot install as it is.
-func (s *Session) CheckTestOutputs() error {
-	if s.getTestOptions() == nil {
+// CheckOutputs returns an error if a test or an edge, which must have ended, has left a file that its client cannot install as it is.
+// The outputs of an action have no mode but the permission to execute.
+func (s *Session) CheckOutputs() error {
+	if s.getActionOptions() != nil {
 		return nil
+	}
+	unsentModes := fs.ModeSticky | fs.ModeSetuid | fs.ModeSetgid
+	if s.getTestOptions() != nil {
+		unsentModes |= fs.ModeNamedPipe | fs.ModeSocket
 	}
 	// ScanChanges reports the errors of the walk.
 	return filepath.Walk(s.getUpperLayer(), func(layerPath string, info fs.FileInfo, _ error) error {
 		switch name := strings.TrimPrefix(layerPath, s.getUpperLayer()); {
 		case info == nil || name == "" || info.IsDir() && slices.Contains(temporaryDirectories, name):
-		// A directory inherits the setgid bit from the node's own.
-		case info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket|fs.ModeSticky|fs.ModeSetuid) != 0, info.Mode().IsRegular() && info.Mode()&fs.ModeSetgid != 0:
+		case info.IsDir() && info.Mode()&unsentModes == fs.ModeSetgid && s.hasSetgidLayer():
+		case info.Mode()&unsentModes != 0:
 			return fmt.Errorf("it leaves %q with the mode %v, which a node cannot send", name, info.Mode())
-		case info.Mode().IsRegular() && filestamp.CountLinks(info) > 1:
+		case s.getTestOptions() != nil && info.Mode().IsRegular() && filestamp.CountLinks(info) > 1:
 			return fmt.Errorf("it leaves the hard link %q, which a node cannot send", name)
 		}
 		return nil
 	})
+}
+
+// hasSetgidLayer reports whether the command's directories may inherit the setgid bit from the node's own.
+func (s *Session) hasSetgidLayer() bool {
+	return (filestamp.ReadStamp(s.directory).Mode|filestamp.ReadStamp(filepath.Dir(s.top.layerNode.diskPath)).Mode)&setgidBit != 0
 }
 
 // A node adds up to maxCallOverhead to each call that it intercepts. A timeout stands if all calls explain less than 1/overheadDivisor of it.

@@ -76,6 +76,7 @@ var compatTestCalls = func() map[uint32]uint32 {
 		214: unix.SYS_SETGID, 216: unix.SYS_SETFSGID, 204: unix.SYS_SETREGID, 210: unix.SYS_SETRESGID,
 		120: unix.SYS_CLONE, 435: unix.SYS_CLONE3, 310: unix.SYS_UNSHARE, 340: unix.SYS_PRLIMIT64, 54: unix.SYS_IOCTL,
 		28: unix.SYS_FSTAT, 108: unix.SYS_FSTAT, 197: unix.SYS_FSTAT, 64: unix.SYS_GETPPID, 57: unix.SYS_SETPGID,
+		143: unix.SYS_FLOCK, 55: unix.SYS_FCNTL, 221: unix.SYS_FCNTL,
 	}
 	// The calls with one check share a native call. Those with 16-bit ids, and setrlimit with its 32-bit limits, count as privileged.
 	for native, numbers := range map[uint32][]uint32{

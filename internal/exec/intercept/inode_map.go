@@ -26,35 +26,59 @@ func (s inodeSet) addInode(device, inode uint64) {
 // inodeMap gives the files of an overlay without xino distinct inode numbers, so that they can have one device number. Such an overlay has
 // one device for its directories, and one for the other files of each layer. It is not safe for concurrent use.
 //
-// A file keeps its number, which getdents shows too, unless that has been shown for a file of another device.
+// A file keeps its number, unless that has been shown for a file of another device, or a listing has shown its path with a reserved one.
 type inodeMap struct {
 	shown           inodeSet
 	replacements    map[deviceInode]uint64
 	nextReplacement uint64
+	// reservations is keyed by path.
+	reservations map[string]uint64
 }
 
 func newInodeMap() *inodeMap {
-	return &inodeMap{shown: inodeSet{}, replacements: map[deviceInode]uint64{}, nextReplacement: firstReplacementInode}
+	return &inodeMap{shown: inodeSet{}, replacements: map[deviceInode]uint64{}, nextReplacement: firstReplacementInode, reservations: map[string]uint64{}}
 }
 
-// mapInode returns equal numbers only for equal arguments.
-func (m *inodeMap) mapInode(device, inode uint64, isDirectory bool) uint64 {
+// mapInode returns equal numbers only for equal values of its first three arguments. getPath returns the present path of the file.
+func (m *inodeMap) mapInode(device, inode uint64, isDirectory bool, getPath func() string) uint64 {
 	if isDirectory {
 		// The overlay counts its directories from 1, as a tmpfs does its files.
 		inode += directoryInodeOffset
 	}
-	if m.shown.hasInode(device, inode) || !m.shown.hasInode(anyDevice, inode) {
-		m.shown.addInode(device, inode)
-		m.shown.addInode(anyDevice, inode)
-		return inode
-	}
 	key := deviceInode{device, inode}
-	if m.replacements[key] == 0 {
-		for m.shown.hasInode(anyDevice, m.nextReplacement) {
-			m.nextReplacement++
-		}
-		m.shown.addInode(anyDevice, m.nextReplacement)
-		m.replacements[key] = m.nextReplacement
+	if m.shown.hasInode(device, inode) {
+		return inode
+	} else if replacement, exists := m.replacements[key]; exists {
+		return replacement
 	}
-	return m.replacements[key]
+	if len(m.reservations) > 0 {
+		if path := getPath(); m.reservations[path] != 0 {
+			m.replacements[key] = m.reservations[path]
+			delete(m.reservations, path)
+			return m.replacements[key]
+		}
+	}
+	if m.shown.hasInode(anyDevice, inode) {
+		m.replacements[key] = m.takeReplacement()
+		return m.replacements[key]
+	}
+	m.shown.addInode(device, inode)
+	m.shown.addInode(anyDevice, inode)
+	return inode
+}
+
+// reserveInode returns the number that mapInode will give the file at path, which has no inode yet.
+func (m *inodeMap) reserveInode(path string) uint64 {
+	if m.reservations[path] == 0 {
+		m.reservations[path] = m.takeReplacement()
+	}
+	return m.reservations[path]
+}
+
+func (m *inodeMap) takeReplacement() uint64 {
+	for m.shown.hasInode(anyDevice, m.nextReplacement) {
+		m.nextReplacement++
+	}
+	m.shown.addInode(anyDevice, m.nextReplacement)
+	return m.nextReplacement
 }

@@ -15,7 +15,7 @@ func TestMappedInodesAreStableAndDistinct(t *testing.T) {
 		for _, firstInode := range []uint64{1, firstReplacementInode, directoryInodeOffset} {
 			for inode := firstInode; inode < firstInode+200; inode++ {
 				for _, device := range []uint64{directoryDevice, lowerDevice, upperDevice} {
-					mapped := m.mapInode(device, inode, device == directoryDevice)
+					mapped := m.mapInode(device, inode, device == directoryDevice, nil)
 					if previous, exists := files[mapped]; exists {
 						require.Equal(t, previous, deviceInode{device, inode})
 					}
@@ -25,5 +25,5 @@ func TestMappedInodesAreStableAndDistinct(t *testing.T) {
 		}
 		require.Len(t, files, 3*200*3)
 	}
-	require.EqualValues(t, 1000, m.mapInode(upperDevice, 1000, false), "a number without a collision must stay")
+	require.EqualValues(t, 1000, m.mapInode(upperDevice, 1000, false, nil), "a number without a collision must stay")
 }

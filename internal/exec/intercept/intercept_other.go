@@ -55,5 +55,8 @@ func (*Server) CompleteStoppedCall(int) {}
 // UndoInterruption does nothing on this system.
 func (*Server) UndoInterruption(int, func() bool) {}
 
+// HasPendingReply returns false.
+func (*Server) HasPendingReply(int) bool { return false }
+
 // Close does nothing on this system.
 func (*Server) Close() {}

@@ -64,8 +64,26 @@ func (r *memoryReader) readDirectoryPath(tid int, descriptor int32) (string, err
 	size, err := unix.Readlink(link, r.buffer[:])
 	if errors.Is(err, unix.ENAMETOOLONG) {
 		return r.longPaths.findPath(tid, link)
+	} else if errors.Is(err, unix.EACCES) && descriptor >= 0 {
+		err = useDuplicateLink(tid, int(descriptor), func(link string) (err error) {
+			size, err = unix.Readlink(link, r.buffer[:])
+			return err
+		})
 	}
 	return string(r.buffer[:max(size, 0)]), err
+}
+
+// useDuplicateLink calls use with a link in the agent's /proc to the file of a descriptor of thread tid. An agent that is not root may
+// trace a process that is not dumpable, but may not enter its directory of descriptors.
+func useDuplicateLink(tid, descriptor int, use func(link string) error) error {
+	duplicate, err := duplicateDescriptor(tid, descriptor)
+	if errors.Is(err, unix.EBADF) {
+		return unix.ENOENT // As for its link.
+	} else if err != nil {
+		return err
+	}
+	defer unix.Close(duplicate)
+	return use("/proc/self/fd/" + strconv.Itoa(duplicate))
 }
 
 // readFileType returns the type of the file that thread tid sees at the absolute path.

@@ -68,6 +68,18 @@ func (p *pendingReplies) takeReply(c *call) *reply {
 	return answer
 }
 
+// HasPendingReply reports whether the agent has performed a call of tid, whose result UndoInterruption has yet to deliver.
+func (s *Server) HasPendingReply(tid int) bool {
+	s.pendingReplies.mutex.Lock()
+	defer s.pendingReplies.mutex.Unlock()
+	for key := range s.pendingReplies.replies {
+		if key.tid == tid {
+			return true
+		}
+	}
+	return false
+}
+
 // handleCall reports c. It returns nil if the kernel must perform c.
 func (s *Server) handleCall(c call) (*reply, error) {
 	s.mutex.Lock()
@@ -77,7 +89,7 @@ func (s *Server) handleCall(c call) (*reply, error) {
 	}
 	if s.answersStatusCall(&c) {
 		return s.answerStatusCall(&c, statusCalls[c.number])
-	} else if s.config.Statuses == nil {
+	} else if s.config.Statuses == nil && !s.config.UnifiesDevices {
 		return nil, nil
 	} else if c.number == unix.SYS_GETPPID {
 		return s.answerParentCall(&c)
@@ -85,6 +97,8 @@ func (s *Server) handleCall(c call) (*reply, error) {
 		return nil, nil
 	} else if answer := s.pendingReplies.takeReply(&c); answer != nil {
 		return answer, nil
+	} else if s.config.Statuses == nil && !s.canUnifyListing(&c) {
+		return nil, nil
 	}
 	return s.answerListingCall(&c)
 }

@@ -53,15 +53,15 @@ type Server struct {
 	firstProcess firstProcess
 	// ownPorts caches isOwnPort.
 	ownPorts map[uint16]bool
-	// inodes and lowerDirectories, which is keyed by path, are used only with Config.UnifiesDevices.
-	inodes           *inodeMap
-	lowerDirectories map[string]directoryStatus
+	// inodes and unchangedDirectories, which is keyed by path, are used only with Config.UnifiesDevices.
+	inodes               *inodeMap
+	unchangedDirectories map[string]directoryStatus
 }
 
 // NewServer returns a Server that holds no resource before it is used.
 func NewServer(config Config) *Server {
 	return &Server{
-		config: config, commonWorkingDirectory: config.WorkingDirectory, ownPorts: map[uint16]bool{}, inodes: newInodeMap(), lowerDirectories: map[string]directoryStatus{},
+		config: config, commonWorkingDirectory: config.WorkingDirectory, ownPorts: map[uint16]bool{}, inodes: newInodeMap(), unchangedDirectories: map[string]directoryStatus{},
 	}
 }
 
@@ -93,7 +93,7 @@ func (s *Server) reportCall(c call) error {
 	if c.number == multiplexedSocketCall {
 		c = s.memory.unpackSocketCall(c)
 	}
-	if check := testChecks[c.number]; check != nil && s.isTestCall(&c) {
+	if check := testChecks[c.number]; check != nil && (s.isTestCall(&c) || s.config.UnifiesDevices && isLockCall(c.number)) {
 		if err := check(s, &c); err != nil {
 			return err
 		}
@@ -231,7 +231,24 @@ func (s *Server) getAbsolutePath(tid int, directory int32, name string) (string,
 		return s.commonWorkingDirectory + "/" + name, nil
 	}
 	parent, err := s.memory.readDirectoryPath(tid, directory)
+	if strings.HasSuffix(parent, " (deleted)") {
+		parent, name = leaveRemovedDirectory(parent, name)
+	}
 	return parent + "/" + name, err
+}
+
+// leaveRemovedDirectory applies the leading ".." components of name to directory, as the kernel does although that path no longer exists.
+func leaveRemovedDirectory(directory, name string) (ancestor, remainingName string) {
+	for name != "" {
+		component, rest, _ := strings.Cut(name, "/")
+		if component == ".." {
+			directory = directory[:max(strings.LastIndexByte(directory, '/'), 0)]
+		} else if component != "." && component != "" {
+			break
+		}
+		name = rest
+	}
+	return directory, name
 }
 
 // familySize is the size of the first field of a struct sockaddr.

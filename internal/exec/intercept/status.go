@@ -29,6 +29,9 @@ type StatusTranslator interface {
 
 // LayerInspector is a Handler that adds entries to the lower layer of the command's overlay while the command runs.
 type LayerInspector interface {
-	// IsLowerDirectory reports whether the directory at path, which is as in StatusTranslator, exists only in the lower layer.
-	IsLowerDirectory(path string) bool
+	// IsUnchangedDirectory reports whether the directory at path, which is as in StatusTranslator, comes from the lower layer, and the
+	// command has changed neither its attributes nor its entries.
+	IsUnchangedDirectory(path string) bool
+	// HasFinalVersion is false if a lookup of path could find a placeholder, or the file of an earlier command.
+	HasFinalVersion(path string) bool
 }

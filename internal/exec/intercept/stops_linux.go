@@ -58,8 +58,10 @@ func (s *Server) isInterruptible(c call) bool {
 	if c.isKnown && c.number == multiplexedSocketCall {
 		c = memory.unpackSocketCall(c)
 	}
+	_, isInTable := callTable[c.number]
+	isReported := isInTable || s.config.Test != nil || s.answersStatusCall(&c) || s.config.UnifiesDevices && isLockCall(c.number)
 	// The filter has not reported these calls.
-	if _, isInTable := callTable[c.number]; !c.isKnown || !isInTable && s.config.Test == nil && !s.answersStatusCall(&c) || c.number == unix.SYS_IOCTL || c.number == unix.SYS_SENDTO && c.arguments[4] == 0 {
+	if !c.isKnown || !isReported || c.number == unix.SYS_IOCTL || c.number == unix.SYS_SENDTO && c.arguments[4] == 0 {
 		return true
 	}
 	if s.config.ReportsOnlyWrites && !c.mayAllocate() || c.mayWaitForLock() {

@@ -106,11 +106,16 @@ func filterTestCall(number uint32, report unix.SockFilter) []unix.SockFilter {
 	return []unix.SockFilter{report}
 }
 
+// These are F_GETLK64, F_SETLK64 and F_SETLKW64 of a 32-bit program. The kernel refuses them for any other.
+const getCompatLock, setCompatLock, waitForCompatLock = 12, 13, 14
+
 // These are the commands of fcntl for advisory locks.
 var (
-	immediateLockCommands = []uint32{unix.F_GETLK, unix.F_SETLK, unix.F_OFD_GETLK, unix.F_OFD_SETLK}
-	waitingLockCommands   = []uint32{unix.F_SETLKW, unix.F_OFD_SETLKW}
+	immediateLockCommands = []uint32{unix.F_GETLK, unix.F_SETLK, unix.F_OFD_GETLK, unix.F_OFD_SETLK, getCompatLock, setCompatLock}
+	waitingLockCommands   = []uint32{unix.F_SETLKW, unix.F_OFD_SETLKW, waitForCompatLock}
 )
+
+func isLockCall(number uint32) bool { return number == unix.SYS_FLOCK || number == unix.SYS_FCNTL }
 
 func reportLock(s *Server, c *call) error {
 	return s.reportPaths(c, describePaths(newDescriptor(Locks)))

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"allstop/internal/exec/command/kernel"
 )
 
 // maxLinkCount is the number of links after which the kernel fails a lookup.
@@ -27,8 +29,8 @@ type pathLookup struct {
 	status     unix.Statx_t
 }
 
-func readStatus(directory int, name string, status *unix.Statx_t) error {
-	return unix.Statx(directory, name, unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS|unix.STATX_BTIME|unix.STATX_MNT_ID, status)
+func readStatus(directory int, name string, flags int, status *unix.Statx_t) error {
+	return unix.Statx(directory, name, flags|unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS|unix.STATX_BTIME|unix.STATX_MNT_ID, status)
 }
 
 func (l *pathLookup) getProcessPath(name string) string { return "/proc/" + strconv.Itoa(l.tid) + name }
@@ -57,7 +59,7 @@ func (l *pathLookup) enterFile(name string, flags int) error {
 	}
 	l.close()
 	l.descriptor = descriptor
-	return readStatus(descriptor, "", &l.status)
+	return readStatus(descriptor, "", 0, &l.status)
 }
 
 // resolveName looks up name from the thread's descriptor directory. close must follow.
@@ -68,14 +70,20 @@ func (l *pathLookup) resolveName(directory int32, name string, followsLink bool)
 	} else if directory == unix.AT_FDCWD {
 		start = "/cwd"
 	}
-	err := readStatus(unix.AT_FDCWD, l.getProcessPath("/root"), &l.root)
+	err := readStatus(unix.AT_FDCWD, l.getProcessPath("/root"), 0, &l.root)
 	if err == nil {
 		err = l.enterFile(l.getProcessPath(start), 0)
+	}
+	if errors.Is(err, unix.EACCES) && strings.HasPrefix(start, "/fd/") {
+		err = useDuplicateLink(l.tid, int(directory), func(link string) error { return l.enterFile(link, 0) })
 	}
 	for linkCount := 0; err == nil && name != ""; {
 		component, rest, hasSlash := strings.Cut(name, "/")
 		var target string
-		if name = rest; component != "" {
+		if name = rest; component == "self" && strings.HasPrefix(strings.TrimLeft(rest, "/"), "task/") && l.isInProcfs() {
+			// The agent's /proc has other ids for the threads than the sandbox's.
+			target = strconv.Itoa(kernel.ParseInnerID(kernel.ReadThreadStatus(l.tid), "NStgid:"))
+		} else if component != "" {
 			target, err = l.enterComponent(component, hasSlash || followsLink)
 		}
 		switch {

@@ -14,7 +14,7 @@ import (
 )
 
 // The agent performs a test's calls of the stat family and of getdents itself, so that their results have the values of the
-// test's client. journal/values-of-the-client.md has the reasons. With Config.UnifiesDevices, it performs the stat family of other commands too.
+// test's client. journal/values-of-the-client.md has the reasons. With Config.UnifiesDevices, it performs those of other commands too.
 
 // statusCall locates the arguments of a call of the stat family. Its path is as in callTable, and fstat has none.
 type statusCall struct{ bufferIndex, flagsIndex int }
@@ -80,43 +80,6 @@ func isInvalidStatxCall(c *call, flags uint32) bool {
 	return c.number == unix.SYS_STATX && (flags&syncFlags == syncFlags || c.arguments[maskIndex]&unix.STATX__RESERVED != 0)
 }
 
-// unifyDevice gives lookup.status the device of the command's root. It returns false if the kernel's own result is right.
-func (s *Server) unifyDevice(lookup *pathLookup) (isTranslated bool, err error) {
-	if !lookup.isInOverlay() {
-		return false, nil
-	}
-	x := &lookup.status
-	x.Ino = s.inodes.mapInode(unix.Mkdev(x.Dev_major, x.Dev_minor), x.Ino, lookup.isDirectory())
-	x.Dev_major, x.Dev_minor = lookup.root.Dev_major, lookup.root.Dev_minor
-	if identity := s.config.Identity; identity != nil {
-		x.Uid, x.Gid = identity.UserID, identity.GroupID
-	}
-	if lookup.isDirectory() && s.config.Layers != nil {
-		s.restoreDirectoryStatus(lookup)
-	}
-	return true, nil
-}
-
-// directoryStatus holds the fields that tar compares before and after it reads the entries of a directory.
-type directoryStatus struct {
-	changeTime unix.StatxTimestamp
-	size       uint64
-}
-
-// restoreDirectoryStatus gives a directory of the lower layer the directoryStatus of its first lookup. Only the Handler can have changed
-// that since, because a change by the command copies the directory to the upper layer.
-func (s *Server) restoreDirectoryStatus(lookup *pathLookup) {
-	path, err := s.readAgentPath(lookup.descriptor)
-	if err != nil || !s.config.Layers.IsLowerDirectory(path) {
-		return
-	}
-	if first, exists := s.lowerDirectories[path]; exists {
-		lookup.status.Ctime, lookup.status.Size = first.changeTime, first.size
-	} else {
-		s.lowerDirectories[path] = directoryStatus{lookup.status.Ctime, lookup.status.Size}
-	}
-}
-
 // translateTestStatus gives lookup.status the values of the test's client. It returns false if the kernel's own result is right.
 func (s *Server) translateTestStatus(lookup *pathLookup) (isTranslated bool, err error) {
 	path, err := s.readAgentPath(lookup.descriptor)
@@ -179,7 +142,9 @@ func (s *Server) answerListingCall(c *call) (*reply, error) {
 		defer unix.Close(directory)
 		path, err = s.readAgentPath(directory)
 	}
-	if err != nil {
+	if err != nil && s.config.Statuses == nil {
+		return nil, nil //nolint:nilerr // Only the inode numbers of the kernel's result differ.
+	} else if err != nil {
 		return nil, s.reportNeed("it lists a directory that the agent cannot read: %w", err)
 	}
 	content := make([]byte, min(uint32(c.arguments[2]), maxBufferSize))
@@ -193,7 +158,9 @@ func (s *Server) answerListingCall(c *call) (*reply, error) {
 		name, _, _ := bytes.Cut(content[offset+entryNameOffset:], []byte{0})
 		entries, offsets = append(entries, DirectoryEntry{string(name), binary.NativeEndian.Uint64(content[offset:]), uint32(content[offset+entryTypeOffset]) << 12}), append(offsets, offset)
 	}
-	if err := s.config.Statuses.TranslateEntries(c.tid, path, entries); err != nil {
+	if s.config.Statuses == nil {
+		s.unifyEntries(&lookup, path, entries)
+	} else if err := s.config.Statuses.TranslateEntries(c.tid, path, entries); err != nil {
 		return nil, err
 	}
 	for index, offset := range offsets {

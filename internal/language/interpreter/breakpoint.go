@@ -19,6 +19,7 @@ type breakpoint struct {
 	condition, message *siteExpression
 	// targetRanges is as in pb.Breakpoint.
 	targetRanges []uint32
+	earlierForms []*pb.EarlierBreakpointForm
 }
 
 // ResolveBreakpoint returns the line of the statement at which a breakpoint stops, or the reason
@@ -58,6 +59,7 @@ func (p *Program) SetBreakpoints(set *pb.BreakpointSet) {
 				condition:       newSiteExpression(formatCondition(p.targets, definition)),
 				message:         newSiteExpression(resolved.Message),
 				targetRanges:    definition.GetTargetRanges(),
+				earlierForms:    definition.GetEarlierForms(),
 			})
 		}
 	}
@@ -69,7 +71,32 @@ func (p *Program) SetBreakpoints(set *pb.BreakpointSet) {
 		}
 	}
 	p.reachingEntries.Store(new(p.index.FindReachingEntries(slices.Collect(maps.Keys(armedSites)), "breakpoint")))
+	p.hittingEntries.Store(new(p.findHittingEntries(armedSites)))
 	p.breakpointSet.Store(set)
+}
+
+func (p *Program) findHittingEntries(armedSites map[int][]*breakpoint) (entries []uint32) {
+	var sites []int
+	for site, breakpoints := range armedSites {
+		if slices.ContainsFunc(breakpoints, func(b *breakpoint) bool { return b.message == nil }) {
+			sites = append(sites, site)
+		}
+	}
+	for index, isCalling := range p.index.FindCallingEntries(sites, "breakpoint") {
+		if isCalling && p.index.Functions[index].IsTopLevel {
+			entries = append(entries, uint32(index))
+		}
+	}
+	return entries
+}
+
+// ListHittingEntries returns the indexes of the entry functions whose own calls can reach breakpoint() or a breakpoint other than a logpoint.
+// The result must not be mutated.
+func (p *Program) ListHittingEntries() []uint32 {
+	if entries := p.hittingEntries.Load(); entries != nil {
+		return *entries
+	}
+	return nil
 }
 
 // MayReachBreakpoint is false if a thread whose entry function has the index entryFunction can reach neither a breakpoint nor breakpoint().
@@ -88,8 +115,9 @@ func (t *Thread) trapAtSite(site int, breakpoints *[]*breakpoint) error {
 	t.point.precedesBreakpoints = true
 	trap := Trap{Reason: pb.HitReason_HIT_REASON_STEP}
 	if breakpoints != nil {
+		applyBreakpoint := t.beginPass(*breakpoints)
 		for _, b := range *breakpoints {
-			isHit, err := t.applyBreakpoint(b)
+			isHit, err := applyBreakpoint(t, b)
 			if err != nil {
 				trap.Text = "error in the condition of the breakpoint: " + formatEvaluationError(err)
 			}
@@ -120,11 +148,15 @@ func (t *Thread) applyBreakpoint(b *breakpoint) (isHit bool, err error) {
 	if b.hasHitCondition && !t.host.CountHit(b.id) {
 		return false, nil
 	}
-	if b.message == nil {
-		return true, nil
+	return t.completePass(b), nil
+}
+
+// completePass follows a pass that meets the conditions of b. It reports whether b stops the thread.
+func (t *Thread) completePass(b *breakpoint) (isHit bool) {
+	if b.message != nil {
+		t.host.WriteLogpoint(b.id, t.formatLogMessage(b.message))
 	}
-	t.host.WriteLogpoint(b.id, t.formatLogMessage(b.message))
-	return false, nil
+	return b.message == nil
 }
 
 // callBreakpoint implements breakpoint().

@@ -58,6 +58,8 @@ type Program struct {
 	breakpointSet   atomic.Pointer[pb.BreakpointSet]
 	// reachingEntries has the results of MayReachBreakpoint. It is nil before SetBreakpoints.
 	reachingEntries atomic.Pointer[[]bool]
+	// hittingEntries is the result of ListHittingEntries, or nil.
+	hittingEntries atomic.Pointer[[]uint32]
 	// breakpointMutex serializes SetBreakpoints.
 	breakpointMutex sync.Mutex
 }

@@ -15,6 +15,8 @@ type replayTarget struct {
 	handleEnd func()
 	// isBeforeSite is set if the replay has ended between two statements.
 	isBeforeSite bool
+	// passes is the argument of RestorePasses.
+	passes []*pb.BreakpointPass
 }
 
 func (r *replayTarget) isPending() bool { return r.handleEnd != nil }
@@ -93,7 +95,7 @@ func (t *Thread) endReplayAtInstruction() error {
 		return nil
 	}
 	t.recordInstructionPoint()
-	t.point.precedesBreakpoints = t.replay.point.PrecedesBreakpoints
+	t.point.precedesBreakpoints, t.point.lastBreakpointID = t.replay.point.PrecedesBreakpoints, t.replay.point.LastBreakpointId
 	return t.EndReplay()
 }
 

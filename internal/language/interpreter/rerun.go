@@ -17,6 +17,8 @@ type executionPoint struct {
 	kind                        pb.ExecutionPoint_Kind
 	siteCount, instructionCount uint64
 	precedesBreakpoints         bool
+	// lastBreakpointID is valid with precedesBreakpoints.
+	lastBreakpointID uint32
 	// failedFrames is the encoded stack of a failure.
 	failedFrames []uint32
 }
@@ -37,6 +39,9 @@ func (t *Thread) GetExecutionPoint() *pb.ExecutionPoint {
 	point := &pb.ExecutionPoint{
 		Kind: t.point.kind, SiteCount: t.point.siteCount, InstructionCount: t.point.instructionCount,
 		Frames: t.point.failedFrames, PrecedesBreakpoints: t.point.precedesBreakpoints,
+	}
+	if point.PrecedesBreakpoints {
+		point.LastBreakpointId = t.point.lastBreakpointID
 	}
 	if point.Frames == nil {
 		point.Frames = t.AppendFrames(nil)

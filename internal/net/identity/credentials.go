@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// reloadInterval is the shortest time between two reads of a credentials file.
+// reloadInterval is the shortest time between two reads of a daemon's credentials file.
 const reloadInterval = time.Second
 
 // Credentials prove one identity and verify those of peers. They are safe for concurrent use.
@@ -23,6 +23,8 @@ type Credentials struct {
 	path string // Empty unless loaded from a file.
 	// readBundle returns the bundle in the file at path.
 	readBundle func(path string) ([]byte, error)
+	// isClient has the file read for each handshake. A client gives up when its certificate is refused, while a daemon tries again.
+	isClient bool
 
 	reloadMutex sync.Mutex
 	reloadTime  time.Time
@@ -74,7 +76,7 @@ func ParseRenewableCredentials(bundle []byte, path string, readBundle func(path 
 	if err != nil {
 		return nil, err
 	}
-	credentials.path, credentials.content = path, bundle
+	credentials.path, credentials.content, credentials.isClient = path, bundle, true
 	credentials.readBundle = func(string) ([]byte, error) { return readRenewal(), nil }
 	return credentials, nil
 }
@@ -150,12 +152,17 @@ func (c *Credentials) GetCertificate() *tls.Certificate {
 }
 
 func (c *Credentials) reloadFile() error {
-	// A handshake does not wait for the disk read of another.
-	if c.path == "" || !c.reloadMutex.TryLock() {
+	switch {
+	case c.path == "":
+		return nil
+	case c.isClient:
+		c.reloadMutex.Lock()
+	case !c.reloadMutex.TryLock():
+		// A daemon's handshake does not wait for the disk read of another.
 		return nil
 	}
 	defer c.reloadMutex.Unlock()
-	if time.Since(c.reloadTime) < reloadInterval {
+	if !c.isClient && time.Since(c.reloadTime) < reloadInterval {
 		return nil
 	}
 	c.reloadTime = time.Now()

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"io/fs"
@@ -9,13 +10,12 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"allstop/test/harness/knownbug"
 )
 
 func createTestAuthority(t *testing.T) *Authority {
@@ -144,13 +144,24 @@ func TestLoadedCredentialsFollowOnlyValidRenewals(t *testing.T) {
 }
 
 func TestHandshakeRightAfterARenewalHasTheNewCertificate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		authority, path := createTestAuthority(t), filepath.Join(t.TempDir(), "node.pem")
-		require.NoError(t, WriteCredentials(path, issueBundle(t, authority, RoleNode, "node-1")))
-		credentials, err := LoadCredentials(path)
-		require.NoError(t, err)
-		original := credentials.GetCertificate()
-		require.NoError(t, WriteCredentials(path, issueBundle(t, authority, RoleNode, "node-1")))
-		knownbug.ExpectFailure(t, "renewal-just-after-connecting-ends-session", false, original == credentials.GetCertificate())
+	authority, path := createTestAuthority(t), filepath.Join(t.TempDir(), "user.pem")
+	bundle := issueBundle(t, authority, RoleUser, "ada")
+	require.NoError(t, WriteCredentials(path, bundle))
+	credentials, err := ParseRenewableCredentials(bundle, path, func(path string) []byte {
+		content, _ := os.ReadFile(path)
+		return content
 	})
+	require.NoError(t, err)
+	original := credentials.GetCertificate()
+	require.NoError(t, WriteCredentials(path, issueBundle(t, authority, RoleUser, "ada")))
+	// A client dials all controllers at once.
+	certificates := make([]*tls.Certificate, 5)
+	var group sync.WaitGroup
+	for index := range certificates {
+		group.Go(func() { certificates[index] = credentials.GetCertificate() })
+	}
+	group.Wait()
+	for _, certificate := range certificates {
+		require.NotSame(t, original, certificate)
+	}
 }

@@ -55,15 +55,21 @@ func MonitorReachability(ctx context.Context, peers *transport.Peers, directory 
 	}
 }
 
-// selectProbeTargets returns the live nodes that rank first for self.
+// selectProbeTargets returns the live nodes that rank first for self. If one failure domain has them all, it adds the first node outside
+// that domain, because a node can notice the loss of a zone long before the controllers do.
 func selectProbeTargets(directory transport.Directory, self ids.Node) (targets []*pb.Peer) {
-	selfHash := HashName(self)
-	computeScore := func(peer *pb.Peer) uint64 { return NewCandidate(HashName(peer.GetName())).ComputeScore(selfHash) }
-	for _, node := range directory.ListNodes() {
-		if node.GetHealth() == pb.NodeHealth_NODE_HEALTH_ALIVE && getNodeName(node) != self {
-			index, _ := slices.BinarySearchFunc(targets, computeScore(node.Record.Peer), func(peer *pb.Peer, score uint64) int { return cmp.Compare(score, computeScore(peer)) })
-			targets = slices.Insert(targets, index, node.Record.Peer)
-			targets = targets[:min(len(targets), probeTargetCount)]
+	nodes := slices.DeleteFunc(slices.Clone(directory.ListNodes()), func(node *pb.NodeStatus) bool {
+		return node.GetHealth() != pb.NodeHealth_NODE_HEALTH_ALIVE || getNodeName(node) == self
+	})
+	selfHash, scores := HashName(self), make(map[*pb.NodeStatus]uint64, len(nodes))
+	for _, node := range nodes {
+		scores[node] = NewCandidate(HashName(getNodeName(node))).ComputeScore(selfHash)
+	}
+	slices.SortFunc(nodes, func(left, right *pb.NodeStatus) int { return cmp.Compare(scores[right], scores[left]) })
+	var holders Holders
+	for _, node := range nodes {
+		if added := holders.AddHolder(GetFailureDomains(node.Record)); holders.Count < probeTargetCount || added.CountRisks(added.Count) < holders.CountRisks(holders.Count) {
+			holders, targets = added, append(targets, node.Record.Peer)
 		}
 	}
 	return targets

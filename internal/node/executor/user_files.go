@@ -128,7 +128,9 @@ func (r *userRun) startSession(ctx context.Context, process *command.Command, de
 	description.HostName = string(options.GetHostName())
 	if action := r.files.Hints.ActionOptions; action != nil {
 		description.Convention, description.HostName = command.ConventionBazel, string(action.HostName)
-		description.Identity = &intercept.Identity{UserID: action.UserId, GroupID: action.GroupId}
+	}
+	if hints := r.files.Hints; !hints.IsRelocatable && !hints.IsTest {
+		description.Identity = &intercept.Identity{UserID: hints.UserId, GroupID: hints.GroupId}
 	}
 	r.session, err = r.files.StartSession(ctx, description, process.KillProcesses)
 	return r.session, err
@@ -154,7 +156,7 @@ func (e *Executor) storeUserChanges(ctx context.Context, job *Job, process *comm
 		}
 		return nil
 	}
-	if err := cmp.Or(run.session.CheckTestOutputs(), run.session.CheckActionOutputs()); err != nil {
+	if err := cmp.Or(run.session.CheckOutputs(), run.session.CheckActionOutputs()); err != nil {
 		return err
 	}
 	if result.TimedOut {

@@ -53,6 +53,8 @@ type Host interface {
 	HasAwaitedReplays() bool
 	// HasUncommittedHits reports whether a crash of this node could still undo a hit.
 	HasUncommittedHits() bool
+	// MustAwaitHitCommits reports whether one of those hits has enough backups that have not failed, and they acknowledge nothing.
+	MustAwaitHitCommits() bool
 	// HasConcurrentPasses reports whether a thread waits, within its first time slice, for the coordinator to count its pass of a breakpoint, or for write_artifact.
 	HasConcurrentPasses() bool
 	// GetStepOrigin returns where the stepping thread stood when its step began.

@@ -26,6 +26,7 @@ type fixture struct {
 	breakpointConfirmation     chan struct{}
 	hasThreads                 bool
 	hasUncommittedHits         bool
+	mustAwaitHitCommits        bool
 	reportCount                int
 	lastLimit                  pb.CoalescingLimit
 	lastStatus                 *pb.GateStatus
@@ -43,6 +44,7 @@ func (f *fixture) ApplyPhase(Phase)                         {}
 func (f *fixture) IsRestoringForCut() bool                  { return false }
 func (f *fixture) HasMovingThreads() bool                   { return false }
 func (f *fixture) HasAwaitedReplays() bool                  { return false }
+func (f *fixture) MustAwaitHitCommits() bool                { return f.mustAwaitHitCommits }
 func (f *fixture) HasUncommittedHits() bool                 { return f.hasUncommittedHits }
 func (f *fixture) HasConcurrentPasses() bool                { return false }
 func (f *fixture) GetStepOrigin() *pb.StepOrigin            { return nil }
@@ -148,6 +150,19 @@ func TestReportWaitsForTheCommitOfHitsUntilItsDeadline(t *testing.T) {
 			require.Equal(t, 1, f.reportCount)
 		})
 	}
+}
+
+func TestReportWaitsForTheCommitOfHitsUntilTheirBackupsHaveFailed(t *testing.T) {
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		f.hasUncommittedHits, f.mustAwaitHitCommits = true, true
+		f.sendDirective(pb.Mode_MODE_STOP, nil)
+		close(f.confirmation)
+		f.passTime(time.Minute)
+		require.Zero(t, f.reportCount)
+		f.mustAwaitHitCommits = false
+		f.passTime(epoch.ReportTimeout)
+		require.Equal(t, 1, f.reportCount)
+	})
 }
 
 func TestBreakpointsAreConfirmedOnlyOnceTheCommandsHaveThem(t *testing.T) {

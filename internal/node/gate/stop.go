@@ -162,6 +162,9 @@ func (g *Gate) moveGate(directive *pb.Directive, readingNs int64) {
 // replayTimeout is how long a report waits for Host.HasAwaitedReplays. It is complete either way.
 const replayTimeout = 50 * time.Millisecond
 
+// backupPollInterval separates the calls of Host.MustAwaitHitCommits, whose result can change without an event of the build.
+const backupPollInterval = 100 * time.Millisecond
+
 type pendingReport struct {
 	// receiveTime is when the directive arrived. parkTime is zero until all threads are at safe points, and freezeTime until all commands are frozen.
 	receiveTime, parkTime, freezeTime time.Time
@@ -194,11 +197,14 @@ func (g *Gate) AdvanceStop() {
 	case isStopped && now.Before(replayDeadline) && g.config.Host.HasAwaitedReplays():
 		g.setTimer(replayDeadline)
 	case isStopped && now.Before(deadline) && g.config.Host.HasUncommittedHits():
-		// Silent backups must not hide the hit or make this node look silent, so the deadline ends this wait too.
 		g.config.Host.ExpediteCommits()
 		g.setTimer(deadline)
 	case !isStopped && now.Before(deadline):
 		g.setTimer(deadline)
+	case g.config.Host.MustAwaitHitCommits():
+		// This wait has no deadline. Failed backups end it, since they must not hide the hit until they are replaced, and so does a long transfer.
+		g.config.Host.ExpediteCommits()
+		g.setTimer(now.Add(backupPollInterval))
 	case !isStopped && report.hasBeenSent:
 		// The coordinator has a report with threads that have not stopped. The next one follows when all have stopped.
 	case g.config.Host.CanReport():

@@ -54,7 +54,7 @@ func (m *Monitor) checkDisk() (isShort, isImpaired bool) {
 	defer m.disk.mutex.Unlock()
 	for {
 		reason := findDiskShortage(m.directory, m.isImpaired(kind))
-		if reason == "" || !m.disk.runner.EnforceDiskLimit(computeBuildLimit(m.directory)) {
+		if reason == "" || !m.disk.runner.EnforceDiskLimit(ComputeBuildLimit(m.directory)) {
 			return reason != "", m.publishDiskImpairment(func() { m.disk.shortage = cmp.Or(reason, m.disk.refusal.getReason()) })
 		}
 	}
@@ -79,8 +79,8 @@ func ComputeCacheLimit(directory string) int64 {
 	return cmp.Or(int64(space.capacity/diskShareDivisor), math.MaxInt64)
 }
 
-// computeBuildLimit returns what the commands of one build may keep of a disk that is short.
-func computeBuildLimit(directory string) command.DiskUsage {
+// ComputeBuildLimit returns what the commands of one build, and separately its artifacts, may keep of a disk that is short.
+func ComputeBuildLimit(directory string) command.DiskUsage {
 	// A capacity of 0 is unknown or unlimited.
 	space, inodes, _ := measureDisk(directory)
 	return command.DiskUsage{

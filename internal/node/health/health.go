@@ -47,11 +47,12 @@ type Monitor struct {
 	// missedStop starts the checks of monitorStalls, and saturationCheck one of monitorSaturation.
 	missedStop, saturationCheck wakeup.Signal
 	isPoolOverloaded            atomic.Bool
+	recoveries                  *RecoveryTracker
 }
 
 // NewMonitor returns a monitor for the node whose data is in directory.
-func NewMonitor(directory string, runner *command.Runner) *Monitor {
-	m := &Monitor{directory: directory, runner: runner, disk: diskGuard{runner: runner}, reasons: map[pb.ImpairmentKind]string{}}
+func NewMonitor(directory string, runner *command.Runner, recoveries *RecoveryTracker) *Monitor {
+	m := &Monitor{directory: directory, runner: runner, recoveries: recoveries, disk: diskGuard{runner: runner}, reasons: map[pb.ImpairmentKind]string{}}
 	m.missedStop, m.saturationCheck = wakeup.NewSignal(), wakeup.NewSignal()
 	m.CheckDisk() // The first heartbeat already has the result.
 	return m
@@ -109,11 +110,7 @@ func (m *Monitor) MonitorResources(ctx context.Context, reclaimSpace func()) {
 		if isDone {
 			return
 		}
-		times := readCoreTimes()
-		m.updateLag(func(time.Time) {
-			m.lag.addPeriodicCheck(stall)
-			m.saturation.addCoreTimes(times)
-		})
+		m.addPeriodicCheck(stall, readCoreTimes())
 		if m.CheckDisk() {
 			reclaimSpace()
 		}
@@ -122,9 +119,14 @@ func (m *Monitor) MonitorResources(ctx context.Context, reclaimSpace func()) {
 	}
 }
 
+func (m *Monitor) addPeriodicCheck(stall time.Duration, times coreTimes) {
+	m.updateLag(func(time.Time) { m.saturation.addCoreTimes(times) })
+	m.addLagEvidence(func(time.Time) { m.lag.addPeriodicCheck(stall) })
+}
+
 // RecordMissedStop records that a coordinator has published a stop without this node's report.
 func (m *Monitor) RecordMissedStop() {
-	m.updateLag(m.lag.addMissedStop)
+	m.addLagEvidence(m.lag.addMissedStop)
 	m.missedStop.NotifyReceiver()
 	m.saturationCheck.NotifyReceiver()
 }
@@ -137,11 +139,16 @@ func (m *Monitor) monitorStalls(ctx context.Context) {
 			if isDone {
 				return
 			}
-			m.updateLag(func(now time.Time) {
-				m.lag.addStallCheck(stall, now)
-				needsChecks = m.lag.needsStallChecks(now)
-			})
+			m.addLagEvidence(func(now time.Time) { m.lag.addStallCheck(stall, now) })
+			m.updateLag(func(now time.Time) { needsChecks = m.lag.needsStallChecks(now) })
 		}
+	}
+}
+
+// addLagEvidence is updateLag for a measurement that can blame the node. It discards one that a recovery may explain.
+func (m *Monitor) addLagEvidence(update func(now time.Time)) {
+	if !m.recoveries.HasRecentWork() {
+		m.updateLag(update)
 	}
 }
 

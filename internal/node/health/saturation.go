@@ -103,9 +103,13 @@ func (m *Monitor) monitorSaturation(ctx context.Context) {
 		}
 		times, isDone := measureAgentTimes(ctx, resourceCheckInterval)
 		if !isDone && !m.isPoolOverloaded.Load() {
-			m.updateLag(func(now time.Time) { m.saturation.addMissedStop(times, now) })
+			m.addSaturationCheck(times)
 		}
 	}
+}
+
+func (m *Monitor) addSaturationCheck(times agentTimes) {
+	m.addLagEvidence(func(now time.Time) { m.saturation.addMissedStop(times, now) })
 }
 
 // GetCPUUsage returns the value for NodeLoad.CpuUsage.

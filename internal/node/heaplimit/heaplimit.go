@@ -29,6 +29,9 @@ const (
 	collectionPollInterval = 10 * time.Millisecond
 )
 
+// endTimeout bounds the wait for the end of a build that has failed for its memory, since its coordinator may be unreachable.
+const endTimeout = 10 * time.Second
+
 // Build is a build on the node, as a heap scan sees it.
 type Build interface {
 	// SuspendThreads keeps the threads at their next safe point, where they allocate nothing, until resume is called.
@@ -36,6 +39,8 @@ type Build interface {
 	HasUnsuspendedThreads() bool
 	// IsClosing reports whether the build has ended. It stays listed, with its memory, until its commands and their files are gone.
 	IsClosing() bool
+	// HasFailed reports whether BuildCharge.Fail has been called. The build holds its memory until the coordinator has its cut and ends it.
+	HasFailed() bool
 	// GetRequestedSize returns the largest allocation that waits for free heap memory.
 	GetRequestedSize() int
 	// MeasureMemory traverses values of up to about sizeLimit bytes, in the threads that are suspended.
@@ -153,10 +158,27 @@ func (e *Enforcer) reclaimMemory() (liveSize int) {
 			return liveSize
 		}
 	}
+	candidates := slices.DeleteFunc(builds, Build.HasFailed)
 	for _, chosen := range selectFailureTargets(charges, usedSize, limit, capacity) {
 		chosen.fail(chosen.size, limit)
 	}
+	if failed := slices.DeleteFunc(candidates, func(b Build) bool { return !b.HasFailed() }); len(failed) > 0 {
+		e.awaitEnd(failed, suspended)
+		e.collectGarbage(suspended)
+	}
 	return liveSize
+}
+
+// awaitEnd keeps all other builds suspended until those in failed are closing, or for endTimeout. The cut of a build
+// takes further memory while the heap is over its limit, so the allocations of the others would come on top of that.
+func (e *Enforcer) awaitEnd(failed []Build, suspended suspendedBuilds) {
+	for deadline := time.Now().Add(endTimeout); time.Now().Before(deadline); time.Sleep(collectionPollInterval) {
+		builds := slices.DeleteFunc(e.listBuilds(), Build.IsClosing)
+		if !slices.ContainsFunc(failed, func(b Build) bool { return slices.Contains(builds, b) }) {
+			return
+		}
+		suspended.setBuilds(slices.DeleteFunc(builds, Build.HasFailed))
+	}
 }
 
 // suspendedBuilds maps builds to the functions that resume them.

@@ -21,6 +21,7 @@ type fakeBuild struct {
 func (*fakeBuild) SuspendThreads() func()      { return func() {} }
 func (*fakeBuild) HasUnsuspendedThreads() bool { return false }
 func (b *fakeBuild) IsClosing() bool           { return b.isClosing }
+func (*fakeBuild) HasFailed() bool             { return false }
 func (*fakeBuild) GetRequestedSize() int       { return guard.GetHeapCapacity() }
 
 func (b *fakeBuild) MeasureMemory(int) *BuildCharge {
@@ -68,4 +69,46 @@ func TestThreadsStaySuspendedWhileAClosingBuildFillsTheHeap(t *testing.T) {
 		require.LessOrEqual(t, liveSize, guard.GetHeapLimit())
 		require.Equal(t, []Build{running}, builds)
 	})
+}
+
+// failingBuild fails as a whole, and closes at closeTime.
+type failingBuild struct {
+	fakeBuild
+	hasFailed bool
+	closeTime time.Time
+}
+
+func (b *failingBuild) HasFailed() bool { return b.hasFailed }
+
+func (b *failingBuild) MeasureMemory(int) *BuildCharge {
+	return &BuildCharge{Size: guard.GetHeapCapacity(), Fail: func(int, int) { b.hasFailed = true }}
+}
+
+// neighborBuild records when it was last resumed.
+type neighborBuild struct {
+	fakeBuild
+	resumeTime time.Time
+}
+
+func (b *neighborBuild) SuspendThreads() func() { return func() { b.resumeTime = time.Now() } }
+
+func TestThreadsStaySuspendedUntilAFailedBuildHasEnded(t *testing.T) {
+	for closeDelay, expectedDelay := range map[time.Duration]time.Duration{time.Second: time.Second, time.Hour: endTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			startTime := time.Now()
+			neighbor, failing := &neighborBuild{}, &failingBuild{closeTime: startTime.Add(closeDelay)}
+			enforcer := NewEnforcer(func() []Build {
+				if time.Now().Before(failing.closeTime) {
+					return []Build{neighbor, failing}
+				}
+				return []Build{neighbor}
+			})
+			enforcer.reclaimMemory()
+			require.True(t, failing.hasFailed)
+			require.Equal(t, expectedDelay, neighbor.resumeTime.Sub(startTime))
+
+			enforcer.reclaimMemory()
+			require.Equal(t, expectedDelay, neighbor.resumeTime.Sub(startTime), "after a second scan")
+		})
+	}
 }

@@ -42,7 +42,7 @@ func (m *member) isDueBreakpoints() bool {
 // confirmed that it runs nothing until then, and its link can take the next set too. The answers of all nodes
 // would otherwise be ahead of the reports of the next stop.
 func (c *Coordinator) mayDeferAcknowledgement(m *member) bool {
-	return m.report != nil && m.report.UnconfirmedCount == 0 && !m.isClient() && !m.isAnnouncedSlow && m.unconfirmedSize+c.breakpointSize <= maxUnconfirmedSize
+	return m.hasConfirmedStop() && !m.isClient() && !m.isAnnouncedSlow && m.unconfirmedSize+c.breakpointSize <= maxUnconfirmedSize
 }
 
 // mayMissBreakpoints reports whether the member's threads or commands can run without the present breakpoints.
@@ -50,7 +50,8 @@ func (c *Coordinator) mayMissBreakpoints(m *member) bool {
 	if m.isClient() && !slices.ContainsFunc(c.breakpoints.Breakpoints, (*pb.Breakpoint).GetIsNative) {
 		return false
 	}
-	return m.mayRun() && !m.hasBreakpoints && !m.isResumedWithBreakpoints || m.unprobed && m.mode == pb.Mode_MODE_PROBE
+	mayRun := m.mayRun() || m.mode == pb.Mode_MODE_STOP && !m.hasConfirmedStop()
+	return mayRun && !m.hasBreakpoints && !m.isResumedWithBreakpoints || m.unprobed && m.mode == pb.Mode_MODE_PROBE
 }
 
 // AreBreakpointsApplied reports whether every node will honour the present breakpoints, except those that

@@ -77,3 +77,18 @@ func TestNodeGetsALargeSetOfBreakpointsOnlyAfterItHasConfirmedThePreviousOne(t *
 	require.EqualValues(t, 11, f.getDirective(0).Breakpoints.Breakpoints[0].Id)
 	require.True(t, f.AreBreakpointsApplied())
 }
+
+func TestBreakpointsOfAPartialStopAreUnconfirmedOnANodeThatMayStillRun(t *testing.T) {
+	f := newFixture(t, 2)
+	f.pauseBuild()
+	f.confirmNodes(0)
+	f.advanceTime(epoch.StopTimeout)
+	f.ReplaceBreakpoints(&pb.BreakpointSet{Attached: true, Breakpoints: []*pb.Breakpoint{{Id: 2}}}, f.now)
+	require.False(t, f.AreBreakpointsApplied())
+	f.AnnounceMissingBreakpoints()
+	require.Equal(t, "The breakpoints are not confirmed on node-1. Threads there can pass them until they are.", f.DescribeMissingBreakpoints())
+
+	f.resumeBuild()
+	f.HandleGateStatus(getNodeName(1), &pb.GateStatus{Sequence: f.getDirective(1).Sequence}, f.now)
+	require.Empty(t, f.DescribeMissingBreakpoints())
+}

@@ -123,7 +123,9 @@ type Coordinator struct {
 	// consumedHits outlives membership, since a node keeps its hits if it leaves and returns.
 	consumedHits map[nodeIncarnation]uint64
 	// shownHits holds the first id of each thread's last hit in an epoch that has ended.
-	shownHits   map[uint32]uint64
+	shownHits map[uint32]uint64
+	// omittedHits is pb.EpochState.OmittedHits.
+	omittedHits hitSet
 	sequence    uint64
 	breakpoints *pb.BreakpointSet
 	// breakpointSize is the encoded size of breakpoints.
@@ -149,13 +151,14 @@ func NewCoordinator(config Config, now time.Time) *Coordinator {
 	state := config.State
 	c := &Coordinator{
 		config: config, phase: PhaseRunning, breakpoints: config.Breakpoints, breakpointSize: config.Breakpoints.SizeVT(),
-		consumedHits: map[nodeIncarnation]uint64{}, shownHits: maps.Collect(maps.All(state.ShownHitIds)),
+		consumedHits: map[nodeIncarnation]uint64{}, shownHits: maps.Collect(maps.All(state.ShownHitIds)), omittedHits: hitSet{},
 		unlistedShards: map[ids.Shard]nodeIncarnation{}, backupListedShards: map[ids.Shard]bool{}, backupLoggedShards: map[ids.Shard]bool{}, listingDeadline: now.Add(ListingTimeout),
 		started: state.Started, heldBy: state.HeldBy,
 		nextEpoch: config.EpochLimit + 1, epochLimit: config.EpochLimit,
 		endedEpoch: state.ResumedEpoch, resumedEpoch: state.ResumedEpoch,
 	}
 	c.consumeHits(state.ConsumedHits)
+	c.omittedHits.addHits(state.OmittedHits)
 	if config.Term > 1 {
 		c.phase, c.takeover = PhaseProbing, &takeover{deadline: now.Add(TakeoverTimeout)}
 	} else if c.started {

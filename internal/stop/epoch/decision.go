@@ -101,6 +101,11 @@ func (f cutFacts) hasSpareBudget(now time.Time) bool {
 	return f.hitCount > 1 && f.budgetEnd.Sub(now) > minSpareBudget
 }
 
+// hasLateRelays reports whether wakeups through other code are pending when the time for them is over.
+func (f cutFacts) hasLateRelays(now time.Time) bool {
+	return f.mayDeliver && f.hitCount > 1 && !f.hasSpareBudget(now) && f.hasPendingWakeups(true)
+}
+
 func (f cutFacts) hasRoundBudget(now time.Time) bool {
 	return f.budgetEnd.Sub(now) > max(minRoundBudget, f.getRoundTransit(f.hasSpareBudget(now))*roundTransitPercent/100)
 }

@@ -5,18 +5,21 @@ import (
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
+	"allstop/internal/stop/snapshot"
 )
 
-// A node cannot know whether a message is on its way to it, but the merged reports list each one. If such a message
+// A node cannot know whether a message, spawn or result is on its way to it, but the merged reports list each one. If such an envelope
 // would lead to another hit, the coordinator does not publish the cut: the nodes of its sender and its receiver run a
 // delivery round and report again. The other nodes stay closed, so their reports remain part of a consistent cut, as in a step.
 
-// cachePendingWakeups returns r.ListPendingWakeups, which then scans the messages in flight once for each argument.
-func cachePendingWakeups(r *revision) func(isSpeculative bool) []*pb.LinkPosition {
+// cachePendingWakeups returns a function that lists the wakeups of the next round, and scans r once for each argument.
+func (s *stop) cachePendingWakeups(r *revision) func(isSpeculative bool) []*pb.LinkPosition {
+	// The first round may add no hit, and only let relays send.
+	includesTraffic := len(r.Snapshot.Hits) > s.deliveryHitCount || s.deliveryRoundCount == 1
 	cache := map[bool][]*pb.LinkPosition{}
 	return func(isSpeculative bool) []*pb.LinkPosition {
 		if _, found := cache[isSpeculative]; !found {
-			cache[isSpeculative] = r.ListPendingWakeups(isSpeculative)
+			cache[isSpeculative] = append(r.ListPendingWakeups(isSpeculative), r.ListCandidateWakeups(snapshot.CandidateScope{IncludesTraffic: includesTraffic, IncludesRelays: isSpeculative})...)
 		}
 		return cache[isSpeculative]
 	}

@@ -10,6 +10,7 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/stop/epoch"
+	"allstop/test/harness/knownbug"
 )
 
 // newSenderReport shows thread 1 at a hit, with a message in flight to thread 2.
@@ -166,4 +167,73 @@ func TestFastDeliveryRoundsPassThroughOtherFunctions(t *testing.T) {
 	getHitCount := func(uint32) uint32 { return 2 }
 	require.EqualValues(t, 10, countDeliveryRounds(t, 1, time.Millisecond, getHitCount))
 	require.Zero(t, countDeliveryRounds(t, 1, epoch.StopTimeout/2, getHitCount))
+}
+
+func TestDeliveryRoundCompletesTheWakeupsOfCandidates(t *testing.T) {
+	const candidateFunction, otherFunction = 5, 6
+	result := &pb.EnvelopeHeader{ToShard: 1, LinkSequence: 1, EndedThread: 9}
+	newSpawn := func(function uint32) *pb.EnvelopeHeader {
+		return &pb.EnvelopeHeader{ToShard: 1, LinkSequence: 1, Spawn: &pb.ThreadInfo{Id: 9, Shard: 1}, EntryFunction: &function}
+	}
+	for name, test := range map[string]struct {
+		// header replaces the message in flight, unless it is nil. function is that of the thread on its receiving shard.
+		header     *pb.EnvelopeHeader
+		function   uint32
+		waitsFor   []uint32
+		needsRound bool
+	}{
+		"message":                   {nil, candidateFunction, nil, true},
+		"message to another thread": {nil, otherFunction, nil, false},
+		"result":                    {result, candidateFunction, []uint32{9}, true},
+		"result of another thread":  {result, candidateFunction, []uint32{8}, false},
+		"result for another thread": {result, otherFunction, []uint32{9}, false},
+		"spawn":                     {newSpawn(candidateFunction), otherFunction, nil, true},
+		"spawn of another function": {newSpawn(otherFunction), otherFunction, nil, false},
+	} {
+		f := newFixture(t, 2)
+		f.requestStop(0)
+		sender, receiver := f.newSenderReport(), f.newReceiverReport(test.function)
+		if sender.Shards[0].HittingEntries = []uint32{0, candidateFunction}; test.header != nil {
+			sender.Shards[0].Unacknowledged[0] = test.header
+		}
+		if thread := receiver.Shards[0].Threads[0]; test.waitsFor != nil {
+			thread.Activity, thread.WaitsFor = pb.Activity_ACTIVITY_JOIN, test.waitsFor
+		}
+		f.sendReport(0, sender)
+		f.sendReport(1, receiver)
+		require.Equal(t, test.needsRound, f.getDirective(1).DeliveryRound != nil, name)
+	}
+}
+
+// stopBesideCancelledTurn has two hits, and thread 2 in a join of awaitedThread. Thread 3 has lost its turn. The last report arrives after delay.
+func stopBesideCancelledTurn(t *testing.T, awaitedThread uint32, delay time.Duration) *fixture {
+	f := newFixture(t, 4)
+	f.requestStop(0)
+	first, joiner, cancelled := f.newReport(0, newHit(1, 1)), f.newReceiverReport(0), f.newReport(2)
+	first.Shards[0].HittingEntries, cancelled.Shards[0].Threads[0].IsTurnCancelled = []uint32{0}, true
+	joiner.Shards[0].Threads[0].Activity, joiner.Shards[0].Threads[0].WaitsFor = pb.Activity_ACTIVITY_JOIN, []uint32{awaitedThread}
+	cancelled.Shards[0].Threads[0].Frames = []uint32{6, 1}
+	f.sendReport(0, first)
+	f.sendReport(1, joiner)
+	f.sendReport(2, cancelled)
+	f.advanceTime(delay)
+	f.sendReport(3, f.newReport(3, newHit(1, 4)))
+	return f
+}
+
+func TestCancelledTurnIsRepeatedOnlyIfACandidateWaitsForItsThread(t *testing.T) {
+	require.Equal(t, []ids.Node{"node-2"}, stopBesideCancelledTurn(t, 3, 0).directedNodes)
+	require.Zero(t, stopBesideCancelledTurn(t, 9, 0).requireStop(1, 1, "ssss").Timing.CoalescingLimit)
+	late := stopBesideCancelledTurn(t, 3, epoch.StopTimeout-epoch.ReportTimeout).requireStop(1, 1, "ssss")
+	require.Equal(t, pb.CoalescingLimit_COALESCING_LIMIT_TIME, late.Timing.CoalescingLimit)
+}
+
+func TestFailureOfAWokenThreadThatCannotReachABreakpointSharesTheStop(t *testing.T) {
+	f := newFixture(t, 2)
+	f.ReplaceBreakpoints(&pb.BreakpointSet{Attached: true, StopOnFailure: true, Breakpoints: []*pb.Breakpoint{{Id: 1}}}, f.now)
+	f.requestStop(0)
+	f.sendReport(0, f.newSenderReport())
+	f.sendReport(1, f.newReceiverReport(1))
+	require.True(t, f.IsInEpoch())
+	knownbug.ExpectFailure(t, "K31", true, f.getDirective(1).DeliveryRound != nil)
 }

@@ -21,7 +21,7 @@ func (e shardEntry) continues(earlier shardOwnership) bool {
 // isHandedOver reports whether the present ownership began with a handover.
 func (e shardEntry) isHandedOver() bool { return e.firstUnbrokenGeneration < e.firstGeneration }
 
-// GetSequence returns pb.Assignment.directive_sequence.
+// GetSequence returns pb.Assignment.directive_sequence for the nodes that the next SetTopology gives a shard.
 func (c *Coordinator) GetSequence() uint64 {
 	if c.phase == PhaseRunning && !c.started {
 		return 0
@@ -31,22 +31,16 @@ func (c *Coordinator) GetSequence() uint64 {
 }
 
 // followHandovers lets a step go on on the successor of its shard, unless it is in a command that has ended.
-// It adds the members that need a directive to directed.
+// It adds the member that had the step to directed.
 func (c *Coordinator) followHandovers(shards []ids.Shard, directed []*member) []*member {
 	for _, id := range shards {
-		affected := []*member{c.findOwner(id)}
 		switch s := c.step; {
 		case s == nil || s.shard != id || !c.shards[id].continues(s.ownership):
 		case s.runner.name == ids.ClientNode:
 			s.ownership = c.shards[id].shardOwnership
 		case s.request.Native == nil:
-			affected = append(affected, c.membersByName[s.runner.name])
+			directed = addMember(directed, c.membersByName[s.runner.name])
 			s.ownership, s.runner = c.shards[id].shardOwnership, c.shards[id].owner
-		}
-		for _, m := range affected {
-			if m != nil && !slices.Contains(directed, m) {
-				directed = append(directed, m)
-			}
 		}
 	}
 	return directed
@@ -103,16 +97,19 @@ func (c *Coordinator) hasHandedOverAll(nodeIndex uint32) (hasShard bool) {
 }
 
 // IsHandingOver reports whether the published revision shows threads on a node that has handed them over, and cannot answer for them.
-func (c *Coordinator) IsHandingOver() bool {
+func (c *Coordinator) IsHandingOver() bool { return len(c.ListPreviousOwners()) > 0 }
+
+// ListPreviousOwners returns the node of each shard for which IsHandingOver is true.
+func (c *Coordinator) ListPreviousOwners() (names []ids.Node) {
 	if c.phase != PhaseStopped {
-		return false
+		return nil
 	}
 	for id, ownership := range c.stop.revision.ownerships {
 		if ownership != c.shards[id].shardOwnership && c.awaitsSuccessor(ids.Shard(id)) {
-			return true
+			names = append(names, ownership.owner.name)
 		}
 	}
-	return false
+	return names
 }
 
 func (r *revision) findNode(node nodeIncarnation) int {

@@ -59,7 +59,7 @@ func (r *revision) findCursor(node nodeIncarnation) uint64 {
 
 // isHitRepeated reports whether an epoch has shown the hit that hit repeats.
 func (c *Coordinator) isHitRepeated(hit *pb.Hit) bool {
-	return hit.FirstId != 0 && c.shownHits[hit.Thread] == hit.FirstId
+	return hit.FirstId != 0 && c.shownHits[hit.Thread] == hit.FirstId || c.omittedHits[identifyHit(hit)]
 }
 
 // recordShownHits takes the hits of an epoch that ends.

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/base/pb"
+	"allstop/internal/stop/epoch"
 )
 
 func TestHitIsNotConsumedWhileItsShardLeavesTheNode(t *testing.T) {
@@ -129,5 +130,30 @@ func TestSuccessorShowsOnceThatAStepHasEndedItsThread(t *testing.T) {
 		}
 		f.sendReport(0, f.newReport(0, hits...))
 		require.Len(t, f.GetRevision().Snapshot.Hits, 1, "hasNodeLeft = %t", hasNodeLeft)
+	}
+}
+
+func TestSuccessorConsumesTheShownHitsOfSilentNodes(t *testing.T) {
+	repeated := newHit(30, 1)
+	repeated.FirstId = 10
+	for _, isShown := range []bool{true, false} {
+		for _, hit := range []*pb.Hit{newHit(10, 1), repeated} {
+			f := newFixture(t, 1)
+			f.requestStop(0)
+			f.sendReport(0, f.newReport(0, newHit(10, 1)))
+			f.failOver(f.ExportState()())
+			f.advanceTime(epoch.TakeoverTimeout)
+			f.advanceTime(epoch.TakeoverTimeout)
+			require.Empty(t, f.GetRevision().Snapshot.Hits)
+			if isShown {
+				f.AddShownHits([]*pb.HitIdentity{{Thread: 1, FirstId: 10}})
+			}
+			f.resumeBuild()
+			f.failOver(f.ExportState()(), &pb.GateStatus{Mode: pb.Mode_MODE_STOP, Epoch: 1, HasHits: true})
+
+			f.requestStop(0)
+			f.sendReport(0, f.newReport(0, hit))
+			require.Equal(t, !isShown, f.IsStopped(), "isShown = %t, hit %v", isShown, hit)
+		}
 	}
 }

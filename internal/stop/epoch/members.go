@@ -60,6 +60,8 @@ func (m *member) isAlive() bool { return m.health == pb.NodeHealth_NODE_HEALTH_A
 
 func (m *member) mayRun() bool { return m.mode == pb.Mode_MODE_RUN || m.mode == pb.Mode_MODE_STEP }
 
+func (m *member) hasConfirmedStop() bool { return m.report != nil && m.report.UnconfirmedCount == 0 }
+
 func (m *member) invalidateBreakpoints() {
 	m.hasBreakpoints, m.isResumedWithBreakpoints, m.breakpointSequence = false, false, 0
 }
@@ -100,9 +102,13 @@ func (c *Coordinator) SetTopology(shards []*pb.Shard, nodes []*pb.NodeStatus, no
 		// The budget begins when main is placed.
 		c.stop.budgetEnd = now.Add(StopTimeout)
 	}
-	handedOver := c.updateOwnership(shards)
-	contacted := c.updateMembers(nodes)
-	c.directMembers(c.followHandovers(handedOver, contacted), now)
+	reassigned, handedOver := c.updateOwnership(shards)
+	directed := c.updateMembers(nodes)
+	// A shard starts only after a directive that is later than its assignment.
+	for _, id := range reassigned {
+		directed = addMember(directed, c.membersByName[c.shards[id].owner.name])
+	}
+	c.directMembers(c.followHandovers(handedOver, directed), now)
 	if c.step != nil && c.stop == nil && !c.isStepReachable() {
 		c.openEpoch(&stop{required: true}, now)
 	}
@@ -147,11 +153,22 @@ func (c *Coordinator) findOwner(shard ids.Shard) *member {
 	return nil
 }
 
-// updateOwnership returns the shards that have been handed over since its last call.
-func (c *Coordinator) updateOwnership(shards []*pb.Shard) (handedOver []ids.Shard) {
+// addMember appends m unless it is nil or among members.
+func addMember(members []*member, m *member) []*member {
+	if m == nil || slices.Contains(members, m) {
+		return members
+	}
+	return append(members, m)
+}
+
+// updateOwnership returns the shards that have got a new owner since its last call, and those of them that have been handed over.
+func (c *Coordinator) updateOwnership(shards []*pb.Shard) (reassigned, handedOver []ids.Shard) {
 	inherited := c.config.Term > 1 && len(c.shards) == 0
 	for index, shard := range shards {
 		ownership := shardOwnership{getNodeIncarnation(shard.Current.GetOwner()), shard.Current.GetGeneration()}
+		if index >= len(c.shards) || c.shards[index].owner != ownership.owner {
+			reassigned = append(reassigned, ids.Shard(index))
+		}
 		switch {
 		case index >= len(c.shards):
 			if shard.Active != nil && getNodeIncarnation(shard.Active.Owner) == ownership.owner {
@@ -172,7 +189,7 @@ func (c *Coordinator) updateOwnership(shards []*pb.Shard) (handedOver []ids.Shar
 		}
 		c.shards[index].generation = shard.Current.GetGeneration()
 	}
-	return handedOver
+	return reassigned, handedOver
 }
 
 // updateMembers returns the members that have joined or come back into contact.

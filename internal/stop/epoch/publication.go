@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"fmt"
 	"time"
 
 	"allstop/internal/base/pb"
@@ -33,7 +34,7 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 		c.emitNotice("The thread main has no node yet. It will not start before the resume.")
 	}
 	r := c.buildFirstRevision()
-	listWakeups := cachePendingWakeups(r)
+	listWakeups := s.cachePendingWakeups(r)
 	facts := c.describeCut(r, listWakeups)
 	switch s.state, s.stateDeadline = chooseOutcome(facts, now); s.state {
 	case abandoning:
@@ -45,7 +46,7 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 	case delivering:
 		c.beginDeliveryRound(listWakeups(facts.hasSpareBudget(now)), facts.hitCount, now)
 	case publishing:
-		if !now.Before(s.budgetEnd) || facts.needsRound(now) {
+		if !now.Before(s.budgetEnd) || facts.needsRound(now) || facts.hasLateRelays(now) {
 			s.recordLimit(pb.CoalescingLimit_COALESCING_LIMIT_TIME)
 		}
 		c.publishFirstRevision(r, facts.hasCause, now)
@@ -92,17 +93,30 @@ func (c *Coordinator) publishFirstRevision(r *revision, hasCause bool, now time.
 	if r.Snapshot.Complete && s.timing.CoalescingLimit != pb.CoalescingLimit_COALESCING_LIMIT_RECOVERY {
 		updateTransitTimes(s.transits)
 	}
-	if r.Snapshot.StepCancelled {
-		c.emitNotice("This stop cancelled the step in progress.")
-	}
-	if s.isPrecautionary {
-		c.emitNotice("The coordinator has failed, and no node of the build could tell its successor whether the build was stopped. It stays stopped until you resume it.")
-	}
 	if !hasCause {
 		c.emitNotice("A thread on %s caused this stop, but that node has not confirmed it within %v.", s.requester.name, RequesterTimeout)
 	}
 	c.announceMissingClient(r)
-	if names := r.Snapshot.UnlistedNodes; len(names) > 0 {
-		c.emitNotice("The threads on %s may be missing from this stop until the new coordinator has learned of them.", formatNodeNames(names))
+	for _, notice := range c.ListStopNotices() {
+		c.emitNotice("%s", notice)
 	}
+}
+
+// ListStopNotices returns what a session must know about the published stop, if there is one. No session has a stream yet
+// when a successor publishes its stop, so each gets these when it connects.
+func (c *Coordinator) ListStopNotices() (notices []string) {
+	if c.phase != PhaseStopped {
+		return nil
+	}
+	shown := c.stop.revision.Snapshot
+	if shown.StepCancelled {
+		notices = append(notices, "This stop cancelled the step in progress.")
+	}
+	if c.stop.isPrecautionary {
+		notices = append(notices, "The coordinator has failed, and no node of the build could tell its successor whether the build was stopped. It stays stopped until you resume it.")
+	}
+	if len(shown.UnlistedNodes) > 0 {
+		notices = append(notices, fmt.Sprintf("The threads on %s may be missing from this stop until the new coordinator has learned of them.", formatNodeNames(shown.UnlistedNodes)))
+	}
+	return notices
 }

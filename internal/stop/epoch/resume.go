@@ -112,6 +112,7 @@ func (c *Coordinator) endEpoch() {
 	s := c.stop
 	c.consumeHits(s.revision.hitCursors)
 	c.recordShownHits(s.revision.Snapshot.Hits)
+	c.recordOmittedHits(s)
 	c.stop, c.endedEpoch = nil, s.epoch
 	c.effects.Events = append(c.effects.Events, &pb.DebugEvent{Kind: &pb.DebugEvent_Running{Running: s.revision.Snapshot.Epoch}})
 }

@@ -45,6 +45,8 @@ type stop struct {
 	record    *pb.StopRecord
 	// continuesRecord is set if no probed node has had a directive that ended the epoch of record.
 	continuesRecord bool
+	// shownHits holds the arguments of AddShownHits.
+	shownHits hitSet
 	// isPrecautionary is set if the only cause of an inherited stop is that no node could rule out a stop of the predecessor.
 	isPrecautionary bool
 

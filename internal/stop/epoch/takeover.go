@@ -246,6 +246,7 @@ func (c *Coordinator) computeClockLowerBound(now time.Time) int64 {
 // hashes the snapshot, and may run concurrently with later events.
 func (c *Coordinator) ExportState() func() *pb.EpochState {
 	state := &pb.EpochState{Started: c.started, HeldBy: c.heldBy, ResumedEpoch: c.resumedEpoch, ClockNs: c.clock.baseNs, ShownHitIds: maps.Clone(c.shownHits)}
+	state.OmittedHits = c.omittedHits.listHits()
 	if !c.clock.startTime.IsZero() {
 		state.ClockUnixNs = c.clock.startTime.UnixNano()
 	}

@@ -55,6 +55,7 @@ type reportedThread struct {
 	activity                          pb.Activity
 	blocked, waitsForSlot             bool
 	isOnClient, isLastCommandOnClient bool
+	isTurnCancelled                   bool
 }
 
 // threadInfo holds the fields of a pb.ThreadInfo by value.
@@ -84,6 +85,9 @@ type reportedEnvelope struct {
 	messageSequence uint64
 	// isCredit is set if it carries flow-control credit to that thread instead.
 	isCredit bool
+	// endedThread and entryFunction are as in pb.EnvelopeHeader.
+	endedThread   uint32
+	entryFunction *uint32
 }
 
 type keyedStack struct {
@@ -155,11 +159,12 @@ func prepareShard(shard *pb.ShardReport) ShardReport {
 		prepared.threads[index] = reportedThread{
 			info: newThreadInfo(thread.Info), waitsFor: thread.WaitsFor, attempt: thread.Attempt, mailboxCount: thread.MailboxCount,
 			stack: stackIndex, state: thread.State, activity: thread.Activity, blocked: thread.Blocked, waitsForSlot: thread.WaitsForSlot,
-			isOnClient: thread.IsOnClient, isLastCommandOnClient: thread.IsLastCommandOnClient,
+			isOnClient: thread.IsOnClient, isLastCommandOnClient: thread.IsLastCommandOnClient, isTurnCancelled: thread.IsTurnCancelled,
 		}
 	}
 	for index, header := range shard.Unacknowledged {
 		envelope := reportedEnvelope{spawn: header.Spawn, linkSequence: header.LinkSequence, toShard: ids.Shard(header.ToShard)}
+		envelope.endedThread, envelope.entryFunction = header.EndedThread, header.EntryFunction
 		switch {
 		case header.Spawn != nil:
 			envelope.receiverID, envelope.messageCount = ids.Thread(header.Spawn.Id), header.MailboxCount

@@ -8,7 +8,7 @@ import (
 // ListPendingWakeups returns, for each thread in receive_message that may be about to hit as others have, the first
 // envelope in flight to it. If its message is already in the mailbox, the position has link sequence 0 and the thread's own shard.
 // Both shards of a position have a report. With includesRelays, while any such thread waits, so do all that wait for
-// a message without a timeout, since they may pass it on.
+// a message without a timeout, since they may pass it on, and those whose turn was cancelled.
 func (r *Revision) ListPendingWakeups(includesRelays bool) (positions []*pb.LinkPosition) {
 	hitFunctions := r.collectHitFunctions()
 	mayHit := func(shard *ShardReport, thread *reportedThread) bool {
@@ -27,7 +27,7 @@ func (r *Revision) ListPendingWakeups(includesRelays bool) (positions []*pb.Link
 		for index := range shard.threads {
 			thread := &shard.threads[index]
 			isSelected := mayHit(shard, thread) || needsRelays && thread.activity == pb.Activity_ACTIVITY_RECEIVE && (thread.blocked || thread.mailboxCount > 0)
-			if isSelected && thread.mailboxCount > 0 {
+			if isSelected && thread.mailboxCount > 0 || needsRelays && thread.isTurnCancelled {
 				positions = append(positions, &pb.LinkPosition{FromShard: shard.Shard, ToShard: shard.Shard})
 			} else if isSelected {
 				receivers[shard.threadIDs[index]] = true

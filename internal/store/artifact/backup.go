@@ -50,7 +50,7 @@ type backupTable struct {
 
 // recordWrite takes the result of a write of this node's own content.
 func (t *backupTable) recordWrite(err error) {
-	if errors.Is(err, syscall.ENOSPC) {
+	if errors.Is(err, syscall.ENOSPC) && !errors.Is(err, errBuildLimit) {
 		t.refusalTime.Store(new(time.Now()))
 	} else {
 		t.refusalTime.Store(nil)

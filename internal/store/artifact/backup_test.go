@@ -56,6 +56,20 @@ func TestBackupUsesAReserveOrTheSameZoneBeforeItFails(t *testing.T) {
 	require.ErrorIs(t, c.nodes[0].BackUpArtifact(c.ctx, testBuild, c.nodes[0].putContent([]byte("does not fit"))), ErrDisksRefused)
 }
 
+func TestBackupWithoutRoomForAllCopiesUsesTheOtherZone(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	c.setLabels(zoneA, zoneA, zoneA, zoneA, zoneB)
+	for _, n := range c.nodes[1:4] {
+		n.SetSpaceCheck(hasOnlyReserve)
+	}
+	for seed := range 20 {
+		ref := c.nodes[0].putContent([]byte{byte(seed)})
+		require.NoError(t, c.nodes[0].BackUpArtifact(c.ctx, testBuild, ref))
+		require.True(t, c.nodes[4].hasIntactFile(ref))
+	}
+}
+
 func TestFullNodeMovesOnlyItsBackups(t *testing.T) {
 	t.Parallel()
 	for name, fillDisk := range map[string]func(full, other *testNode){

@@ -1,6 +1,7 @@
 package artifact
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -93,6 +94,63 @@ func TestNodesThatLeaveTogetherGiveAwayTheirLastCopies(t *testing.T) {
 			require.Empty(t, c.listNodesWithFile(unsynced))
 		})
 	}
+}
+
+func TestDepartureReplacesTheDamagedCopyOfTheOnlyHolderThatStays(t *testing.T) {
+	t.Parallel()
+	for name, storeContent := range map[string]func(*testNode, []byte) *pb.ArtifactRef{"synced": (*testNode).syncContent, "output": (*testNode).backUpContent} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 2)
+			leaving, staying := c.nodes[0], c.nodes[1]
+			ref := storeContent(leaving, []byte("content"))
+			staying.corruptSector(ref)
+			require.NoError(t, leaving.BeginDeparture().SendCopies(c.ctx))
+			require.True(t, staying.hasIntactFile(ref))
+		})
+	}
+}
+
+func TestDepartureReadsNoCopyThatTwoStayingNodesHave(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	ref := c.nodes[0].syncContent([]byte("content"))
+	c.waitUntil("all nodes have a durable copy", func() bool {
+		c.nodes[0].repairer.repairReplicas(c.ctx)
+		return len(c.listHolders(ref, testBuild)) == len(c.nodes)
+	})
+	// A read would find the damage.
+	c.nodes[1].corruptSector(ref)
+	c.nodes[2].corruptSector(ref)
+	require.NoError(t, c.nodes[0].BeginDeparture().SendCopies(c.ctx))
+	require.Equal(t, c.nodes[:1], c.listNodesWithFile(ref))
+}
+
+func TestDepartureSendsACopyAgainIfItsHolderFails(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	leaving := c.nodes[0]
+	ref := leaving.persistLocally([]byte("content"))
+	departure := leaving.BeginDeparture()
+	require.NoError(t, departure.SendCopies(c.ctx))
+	holders := c.listNodesWithFile(ref)
+	require.Len(t, holders, 2)
+	holders[1].crashNode()
+
+	endedContext, cancel := context.WithCancel(c.ctx)
+	cancel()
+	require.ErrorContains(t, departure.SendCopies(endedContext), "last copies of 1 synced")
+	require.NoError(t, departure.SendCopies(c.ctx))
+	require.Len(t, c.listNodesWithFile(ref), 2)
+	require.NoError(t, departure.SendCopies(endedContext))
+}
+
+// corruptSector is corruptFile without a change of the file's metadata.
+func (n *testNode) corruptSector(ref *pb.ArtifactRef) {
+	info, err := os.Stat(n.getPath(ref))
+	require.NoError(n.cluster.t, err)
+	n.corruptFile(ref)
+	require.NoError(n.cluster.t, os.Chtimes(n.getPath(ref), info.ModTime(), info.ModTime()))
 }
 
 func TestDepartureReportsALastCopy(t *testing.T) {

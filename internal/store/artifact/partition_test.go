@@ -3,6 +3,8 @@ package artifact
 import (
 	"context"
 	"path/filepath"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -61,6 +63,31 @@ func TestIsolatedNodeExchangesArtifactsAndReportsIt(t *testing.T) {
 			for index := range c.nodes[1:] {
 				require.Empty(t, reasons[1+index].Load())
 			}
+		})
+	}
+}
+
+// The view still has the lost nodes as alive, as it does while the controllers can reach them.
+func TestNodeThatLosesOneFailureDomainIsNotIsolated(t *testing.T) {
+	t.Parallel()
+	for name, labels := range map[string]map[string]string{"zone": zoneA, "spot": spotOnly} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 8)
+			c.setLabels(append([]map[string]string{nil, nil}, slices.Repeat([]map[string]string{labels}, 6)...)...)
+			var reachableCount atomic.Int32
+			for _, survivor := range c.nodes[:2] {
+				for _, lost := range c.nodes[2:] {
+					c.limitLink(survivor.name, lost, 0)
+				}
+				countSuccess := sync.OnceFunc(func() { reachableCount.Add(1) })
+				go membership.MonitorReachability(c.ctx, survivor.remote.peers, testView{c, survivor.name}, survivor.name, func(reason string) {
+					if reason == "" {
+						countSuccess()
+					}
+				})
+			}
+			c.waitUntil("both survivors report that they are reachable", func() bool { return reachableCount.Load() == 2 })
 		})
 	}
 }

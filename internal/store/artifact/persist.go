@@ -23,6 +23,8 @@ const (
 	writebackInterval = 5 * time.Millisecond
 )
 
+var errTransferForbidden = errors.New("the node has no copy, and the request forbids a transfer")
+
 // persistReplicas makes this node a durable holder of the replicas of request, and lists those for which it failed.
 func (s *Service) persistReplicas(ctx context.Context, request *pb.PersistRequest) (*pb.PersistResponse, error) {
 	replicas := request.GetReplicas()
@@ -47,11 +49,17 @@ func (s *Service) persistReplicas(ctx context.Context, request *pb.PersistReques
 		return nil, s.newDrainingError()
 	}
 
-	results := make([]error, len(replicas))
+	results := s.checkPresentCopies(ctx, replicas)
 	var volatileIndexes []int
 	var group errgroup.Group
 	group.SetLimit(persistConcurrency)
 	for index, replica := range replicas {
+		if results[index] != nil {
+			continue
+		}
+		if results[index] = s.checkReplicaLimit(ctx, request, replica, pins[index]); results[index] != nil {
+			continue
+		}
 		if replica.GetIsHandover() && !replica.GetIsBackup() {
 			group.Go(func() error {
 				results[index] = s.acceptHandover(ctx, pins[index], replica, request.GetPurpose())
@@ -104,8 +112,9 @@ func (s *Service) persistReplicas(ctx context.Context, request *pb.PersistReques
 	response := &pb.PersistResponse{}
 	for index, err := range results {
 		if err != nil {
-			response.Failures = append(response.Failures,
-				&pb.PersistFailure{Index: uint32(index), Lost: errors.Is(err, ErrLost), LacksSpace: errors.Is(err, errNoSpace), Message: err.Error()})
+			response.Failures = append(response.Failures, &pb.PersistFailure{
+				Index: uint32(index), Lost: errors.Is(err, ErrLost), LacksSpace: errors.Is(err, errNoSpace), IsAbsent: errors.Is(err, errTransferForbidden), Message: err.Error(),
+			})
 		}
 	}
 	if err := ctx.Err(); err != nil {
@@ -115,6 +124,27 @@ func (s *Service) persistReplicas(ctx context.Context, request *pb.PersistReques
 		return nil, s.newDrainingError() // The Departure may lack these copies.
 	}
 	return response, nil
+}
+
+// checkPresentCopies applies ForbidsTransfer and RequiresVerification, and returns an error or nil for each of replicas, whose references must be valid.
+func (s *Service) checkPresentCopies(ctx context.Context, replicas []*pb.ArtifactReplica) []error {
+	results := make([]error, len(replicas))
+	var group errgroup.Group
+	group.SetLimit(persistConcurrency)
+	for index, replica := range replicas {
+		if id := getContentID(replica); replica.GetForbidsTransfer() && s.store.findCopy(id) == nil {
+			results[index] = errTransferForbidden
+		} else if replica.GetRequiresVerification() {
+			group.Go(func() error {
+				if err := s.store.readCopy(id, writerFunc(func([]byte) error { return ctx.Err() })); !errors.Is(err, errAbsent) {
+					results[index] = err
+				}
+				return nil
+			})
+		}
+	}
+	_ = group.Wait() // No function of the group returns an error.
+	return results
 }
 
 func (s *Service) newDrainingError() error {

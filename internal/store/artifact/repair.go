@@ -269,9 +269,11 @@ func (r *repairer) sendRequests(ctx context.Context, target *member, replicas []
 		for _, failure := range response.GetFailures() {
 			replica := batch[failure.GetIndex()]
 			id := getContentID(replica)
-			if !failure.GetLost() {
+			switch {
+			case failure.GetIsAbsent():
+			case !failure.GetLost():
 				refusal = failure
-			} else if r.service.store.findCopy(id) == nil {
+			case r.service.store.findCopy(id) == nil:
 				slog.Error("no live node has a copy of a pinned artifact", "digest", id.digest, "newest_build", internWords(replica.GetBuildSet()).getNewestBuild())
 				continue
 			}
@@ -297,7 +299,7 @@ func getRank(replica *pb.ArtifactReplica) int {
 	return 0
 }
 
-// getContentID requires a replica that this node has created.
+// getContentID requires a replica that this node has created or parsed.
 func getContentID(replica *pb.ArtifactReplica) contentID {
 	return contentID{digest(replica.GetArtifact().GetDigest()), replica.GetArtifact().GetSize()}
 }

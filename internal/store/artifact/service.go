@@ -66,6 +66,7 @@ type Service struct {
 	hasSpace func(size int64, keepsReserve bool) bool
 	// admittedSize is the size of the copies that admitCopy is obtaining.
 	admittedSize atomic.Int64
+	buildLimiter buildLimiter
 	// isLeaving is set by BeginDeparture.
 	isLeaving atomic.Bool
 	// hasNewHandover is set until the evictor has examined the copies that draining nodes have handed over.
@@ -116,7 +117,10 @@ func (s *Service) RunMaintenance(ctx context.Context) {
 	startTask(repairInterval, func() { s.repairer.repairReplicas(ctx) })
 	startTask(repairInterval, func() { s.repairBackups(ctx) })
 	mover := backupMover{service: s}
-	startTask(repairInterval, func() { mover.moveBackups(ctx) })
+	startTask(repairInterval, func() {
+		mover.moveBackups(ctx)
+		s.makeRoomForRefusedReplica()
+	})
 	startTask(scrubInterval, func() { scrub.scrubCopies(ctx) })
 	startTask(collectionInterval, func() { s.store.collectGarbage(s.remote.pool.IsPinExpired, false) })
 	evict := evictor{service: s}
@@ -130,7 +134,7 @@ func (s *Service) PutContent(build ids.Build, content io.Reader, executable bool
 	hint := locationHint{node: s.name}
 	id, err := s.store.writeCopy(content, pinProduced, func(id contentID) (pinKey, error) {
 		hint.group = s.chooseGroup(id)
-		return pinKey{build, hint.group}, nil
+		return pinKey{build, hint.group}, s.admitOwnContent(build, id)
 	})
 	if s.backups.recordWrite(err); err != nil {
 		return nil, fmt.Errorf("store artifact on %s: %w", s.name, err)

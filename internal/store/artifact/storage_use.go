@@ -27,25 +27,45 @@ func (s *storageUseServer) MeasureStoredSizes(ctx context.Context, request *pb.S
 	if _, err := transport.RequireRole(ctx, identity.RoleController); err != nil {
 		return nil, err
 	}
-	sizesBySet := map[buildSet]int64{}
-	s.store.visitObjects(func(_ digest, o *object) {
-		if o.copy != nil {
-			sizesBySet[o.getBuilds(pinProduced)] += o.size
-		}
-	})
+	usageBySet := s.store.measureUsage()
 	response := &pb.StoredSizes{Sizes: make([]int64, len(request.BuildSets))}
 	for index, encoded := range request.BuildSets {
 		requested, err := parseBuildSet(encoded)
 		if err != nil {
 			return nil, convertToStatus(err)
 		}
-		for pinning, size := range sizesBySet {
-			if pinning.intersectsSet(requested) {
-				response.Sizes[index] += size
-			}
-		}
+		response.Sizes[index] = sumUsage(usageBySet, requested).size
 	}
 	return response, nil
+}
+
+// diskUsage describes a set of copies.
+type diskUsage struct{ size, fileCount int64 }
+
+func (u diskUsage) addUsage(other diskUsage) diskUsage {
+	return diskUsage{size: u.size + other.size, fileCount: u.fileCount + other.fileCount}
+}
+
+// measureUsage groups the copies by the builds that have produced, uploaded or synced them.
+func (s *store) measureUsage() map[buildSet]diskUsage {
+	usageBySet := map[buildSet]diskUsage{}
+	s.visitObjects(func(_ digest, o *object) {
+		if o.copy != nil {
+			builds := o.getBuilds(pinProduced)
+			usageBySet[builds] = usageBySet[builds].addUsage(diskUsage{size: o.size, fileCount: 1})
+		}
+	})
+	return usageBySet
+}
+
+// sumUsage returns the part of usageBySet that belongs to any of builds.
+func sumUsage(usageBySet map[buildSet]diskUsage, builds buildSet) (total diskUsage) {
+	for pinning, usage := range usageBySet {
+		if pinning.intersectsSet(builds) {
+			total = total.addUsage(usage)
+		}
+	}
+	return total
 }
 
 func (s buildSet) intersectsSet(other buildSet) bool {

@@ -23,7 +23,7 @@ func (f *writerFixture) recoverWithDelay(roundTrip time.Duration) (recovery *rec
 	for _, r := range f.replicas {
 		backups = append(backups, r.peer)
 	}
-	recovery = newRecoveryMachine(testID, 1, backups, func(to *pb.Peer, frame *pb.EventLogFrame) {
+	recovery = newRecoveryMachine(testID, 1, backups, false, func(to *pb.Peer, frame *pb.EventLogFrame) {
 		response := f.backups[to.Name].sealCopy(frame.GetSeal())()
 		answers, transferredSize = append(answers, answer{to, response, f.now + roundTrip}), transferredSize+len(response.Data)
 	})

@@ -59,6 +59,6 @@ func TestRecoveryEndsOnlyForLackOfProgress(t *testing.T) {
 	c.requireRecovery(c.second, nil, entry)
 
 	c.first.StopServer()
-	_, _, err := c.second.service.RecoverLog(t.Context(), testID, c.backups)
+	_, _, err := c.second.service.RecoverLog(t.Context(), testID, c.backups, false)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 }

@@ -30,7 +30,7 @@ func newWriterFixtureWithBackups(names ...ids.Node) *writerFixture {
 	for _, name := range names {
 		peers, f.backups[name] = append(peers, &pb.Peer{Name: name}), newBackupMachine(0, newBlockStore(""))
 	}
-	f.writerMachine = newWriterMachine(testID, 1, peers, nil, func(to *pb.Peer, frame *pb.EventLogFrame) {
+	f.writerMachine = newWriterMachine(testID, 1, peers, false, nil, func(to *pb.Peer, frame *pb.EventLogFrame) {
 		f.sent[to.Name] = append(f.sent[to.Name], proto.CloneOf(frame.GetWrite()))
 	})
 	return f

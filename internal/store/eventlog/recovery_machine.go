@@ -20,6 +20,7 @@ const maxExtraTimeout = 2 * time.Second
 type recoveryMachine struct {
 	id         ID
 	recoveryID uint64
+	readQuorum int
 	send       sendFunc
 
 	copies       []*remoteCopy
@@ -50,8 +51,8 @@ func compareCopies(a, b *remoteCopy) int {
 	return cmp.Or(cmp.Compare(a.header.EndOffset, b.header.EndOffset), cmp.Compare(a.header.Image.GetNumber(), b.header.Image.GetNumber()))
 }
 
-func newRecoveryMachine(id ID, recoveryID uint64, backups []*pb.Peer, send sendFunc) *recoveryMachine {
-	m := &recoveryMachine{id: id, recoveryID: recoveryID, send: send}
+func newRecoveryMachine(id ID, recoveryID uint64, backups []*pb.Peer, isCopy bool, send sendFunc) *recoveryMachine {
+	m := &recoveryMachine{id: id, recoveryID: recoveryID, readQuorum: GetReadQuorum(len(backups), isCopy), send: send}
 	for _, backup := range backups {
 		m.copies = append(m.copies, &remoteCopy{peer: backup})
 	}
@@ -78,8 +79,7 @@ func (m *recoveryMachine) classifyCopy(c *remoteCopy) (isSufficient, mayBeSuffic
 			coveredCount++
 		}
 	}
-	quorum := GetReadQuorum(len(m.copies))
-	return !c.hasFailed && coveredCount >= quorum, !c.hasFailed && coveredCount+pendingCount >= quorum
+	return !c.hasFailed && coveredCount >= m.readQuorum, !c.hasFailed && coveredCount+pendingCount >= m.readQuorum
 }
 
 func (m *recoveryMachine) advanceTime(now time.Duration) time.Duration {

@@ -219,9 +219,9 @@ func (s *Service) runSealAnswers() {
 //
 // A backup that never saw the log seals it as empty. For a log with a WriterConfig.Image, the
 // result is therefore meaningful only after OnReady or OnCommit. Two calls for one log can
-// differ in the entries that were never committed.
-func (s *Service) RecoverLog(ctx context.Context, id ID, backups []*pb.Peer) (image []byte, entries [][]byte, err error) {
-	machine := newRecoveryMachine(id, rand.Uint64(), backups, s.sendFrame)
+// differ in the entries that were never committed. isCopy is the log's WriterConfig.IsCopy.
+func (s *Service) RecoverLog(ctx context.Context, id ID, backups []*pb.Peer, isCopy bool) (image []byte, entries [][]byte, err error) {
+	machine := newRecoveryMachine(id, rand.Uint64(), backups, isCopy, s.sendFrame)
 	responses := make(chan sealResponse, 4*windowFrameCount)
 	s.recoveries.Store(machine.recoveryID, responses)
 	defer s.recoveries.Delete(machine.recoveryID)

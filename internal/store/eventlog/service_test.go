@@ -113,7 +113,7 @@ func (c *cluster) requireRecovery(node *testNode, expectedImage []byte, expected
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
 	defer cancel()
-	image, entries, err := node.service.RecoverLog(ctx, testID, c.backups)
+	image, entries, err := node.service.RecoverLog(ctx, testID, c.backups, false)
 	require.NoError(c.t, err)
 	require.Equal(c.t, expectedImage == nil, image == nil)
 	require.True(c.t, bytes.Equal(expectedImage, image), "image differs")
@@ -122,7 +122,7 @@ func (c *cluster) requireRecovery(node *testNode, expectedImage []byte, expected
 
 func (c *cluster) requireIncomplete(node *testNode, expectedReason string) {
 	c.t.Helper()
-	_, _, err := node.service.RecoverLog(c.t.Context(), testID, c.backups)
+	_, _, err := node.service.RecoverLog(c.t.Context(), testID, c.backups, false)
 	require.ErrorIs(c.t, err, ErrIncomplete)
 	require.ErrorContains(c.t, err, expectedReason)
 }
@@ -202,7 +202,7 @@ func TestDeadBackupDelaysRecoveryButNotCommits(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer cancel()
-	_, _, err := c.second.service.RecoverLog(ctx, testID, c.backups)
+	_, _, err := c.second.service.RecoverLog(ctx, testID, c.backups, false)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 
 	c.startNode("first", c.first.Peer.Address)

@@ -94,7 +94,7 @@ func newSimulation(seed uint64) *simulation {
 	if s.hasFirstImage = s.random.IntN(2) == 0; s.hasFirstImage {
 		image = s.createImage()
 	}
-	s.writer = newWriterMachine(testID, 1, s.backups, image, s.newSender(writerNode))
+	s.writer = newWriterMachine(testID, 1, s.backups, false, image, s.newSender(writerNode))
 	s.advanceNode(writerNode)
 	return s
 }
@@ -204,7 +204,7 @@ func (s *simulation) advanceNode(index int) {
 
 func (s *simulation) startRecovery(index int) {
 	if node := s.nodes[index]; node.recovery == nil {
-		node.recovery = newRecoveryMachine(testID, uint64(index), s.backups, s.newSender(index))
+		node.recovery = newRecoveryMachine(testID, uint64(index), s.backups, false, s.newSender(index))
 		s.advanceNode(index)
 	}
 }

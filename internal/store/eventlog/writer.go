@@ -18,6 +18,8 @@ type WriterConfig struct {
 	ID ID
 	// Backups are 1 to BackupCount+1 other nodes.
 	Backups []*pb.Peer
+	// IsCopy is the argument of GetWriteQuorum.
+	IsCopy bool
 	// Image is the state before entry 1, or nil for a new shard. It must not be changed later.
 	Image []byte
 	// OnReady is called once, when a read quorum holds Image.
@@ -58,7 +60,7 @@ func (s *Service) OpenWriter(config WriterConfig) *Writer {
 		onFence:   config.OnFence,
 		timerTime: never,
 	}
-	w.machine = newWriterMachine(config.ID, rand.Uint64(), config.Backups, config.Image, w.sendFrameLocked)
+	w.machine = newWriterMachine(config.ID, rand.Uint64(), config.Backups, config.IsCopy, config.Image, w.sendFrameLocked)
 	w.timer = time.AfterFunc(never, w.handleTimer)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -142,6 +144,13 @@ func (w *Writer) GetBacklogSize() int {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return int(w.machine.getEndOffset() - w.machine.commitOffset)
+}
+
+// HasAdvancedWithin reports whether a write quorum has acknowledged further bytes during the last duration.
+func (w *Writer) HasAdvancedWithin(duration time.Duration) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.machine.hasAdvancedAfter(w.service.getTime() - duration)
 }
 
 // ShouldCompact reports whether the entries since the last image exceed both its size and 1 MiB.

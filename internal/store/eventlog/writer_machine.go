@@ -40,6 +40,7 @@ type sendFunc func(to *pb.Peer, frame *pb.EventLogFrame)
 // because every read quorum includes a primary.
 type writerMachine struct {
 	writerID uint64
+	isCopy   bool
 	send     sendFunc
 	// replicas begins with the primaries.
 	replicas []*replica
@@ -57,7 +58,9 @@ type writerMachine struct {
 	hedgeFloor   time.Duration
 	commitOffset uint64
 	commitIndex  uint64
-	entryEnds    []uint64 // The end offsets of the entries after commitIndex.
+	// commitTime is when commitOffset last rose, which may be inside an entry.
+	commitTime time.Duration
+	entryEnds  []uint64 // The end offsets of the entries after commitIndex.
 
 	image        *pb.EventLogImage // The newest; its number is 0 if there is none.
 	imageContent []byte            // Nil once every backup has it.
@@ -75,8 +78,8 @@ type replica struct {
 	roundTrip   time.Duration
 }
 
-func newWriterMachine(id ID, writerID uint64, backups []*pb.Peer, image []byte, send sendFunc) *writerMachine {
-	m := &writerMachine{writerID: writerID, send: send, lazyDeadline: never, image: &pb.EventLogImage{}}
+func newWriterMachine(id ID, writerID uint64, backups []*pb.Peer, isCopy bool, image []byte, send sendFunc) *writerMachine {
+	m := &writerMachine{writerID: writerID, isCopy: isCopy, send: send, lazyDeadline: never, image: &pb.EventLogImage{}}
 	for _, backup := range backups {
 		m.replicas = append(m.replicas, &replica{peer: backup, address: newAddress(id, backup), roundTrip: initialRoundTrip})
 	}
@@ -155,7 +158,7 @@ func (m *writerMachine) compactLog(image []byte) {
 }
 
 func (m *writerMachine) listPrimaries() []*replica {
-	return m.replicas[:GetWriteQuorum(len(m.replicas))]
+	return m.replicas[:GetWriteQuorum(len(m.replicas), m.isCopy)]
 }
 
 // isReady reports whether both a read quorum and a write quorum hold the first image or a later one.
@@ -166,7 +169,7 @@ func (m *writerMachine) isReady() bool {
 			readyCount++
 		}
 	}
-	return readyCount >= max(GetReadQuorum(len(m.replicas)), GetWriteQuorum(len(m.replicas)))
+	return readyCount >= max(GetReadQuorum(len(m.replicas), m.isCopy), GetWriteQuorum(len(m.replicas), m.isCopy))
 }
 
 // handleAcknowledgement needs only the backup's name, because no other incarnation answers a write to this one.
@@ -188,13 +191,20 @@ func (m *writerMachine) handleAcknowledgement(now time.Duration, from ids.Node, 
 	if state.HasGap {
 		r.entries.rewindAfterGap()
 	}
-	m.advanceCommit()
+	previousOffset := m.commitOffset
+	if m.advanceCommit(); m.commitOffset > previousOffset {
+		m.commitTime = now
+	}
 	m.trimBuffer()
+}
+
+func (m *writerMachine) hasAdvancedAfter(startTime time.Duration) bool {
+	return m.commitOffset > 0 && m.commitTime > startTime
 }
 
 // advanceCommit commits what a write quorum has acknowledged, and makes that quorum the primaries.
 func (m *writerMachine) advanceCommit() {
-	quorum, aheadCount := GetWriteQuorum(len(m.replicas)), 0
+	quorum, aheadCount := GetWriteQuorum(len(m.replicas), m.isCopy), 0
 	for _, r := range m.replicas {
 		if r.entries.acknowledged > m.commitOffset {
 			aheadCount++

@@ -141,6 +141,17 @@ func (e Exclusions) ExcludesPath(entryPath string, isDirectory bool) bool {
 	return isExcluded(e.rules) || slices.ContainsFunc(e.mergedRules, isExcluded)
 }
 
+// MayExcludeBelow reports whether a rule can match a path below directory, whose exclusions are e.
+func (e Exclusions) MayExcludeBelow(directory string) bool {
+	prefix := strings.TrimSuffix(directory, "/") + "/"
+	hasMatch := func(rules []ignoreRule) bool {
+		return slices.ContainsFunc(rules, func(rule ignoreRule) bool {
+			return !rule.isNegated && (!rule.isAnchored || len(rule.pattern.listSuffixes(strings.TrimPrefix(prefix, rule.prefix))) > 0)
+		})
+	}
+	return hasMatch(e.rules) || slices.ContainsFunc(e.mergedRules, hasMatch)
+}
+
 // readAncestorExclusions returns the rules of the .allstopignore files above the absolute path directory. It fails if they exclude it.
 func readAncestorExclusions(directory string) (Exclusions, error) {
 	parent := filepath.Dir(directory)

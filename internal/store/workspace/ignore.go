@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -48,7 +49,32 @@ func readIgnoreFile(filePath string, origin ignoreFile) ([]ignoreRule, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read ignore file: %w", err)
 	}
+	if origin.isAllstop {
+		if err := checkEncoding(string(content)); err != nil {
+			// The other rules still exclude the targets of their links.
+			return parseIgnoreFile(origin, string(content)), fmt.Errorf("%s: %w; save the file as UTF-8", filePath, err)
+		}
+	}
 	return parseIgnoreFile(origin, string(content)), nil
+}
+
+// decodeText converts UTF-16, which PowerShell's redirection writes, and removes a BOM.
+func decodeText(content string) string {
+	content, _, _ = transform.String(unicode.BOMOverride(transform.Nop), content) // The decoder replaces invalid input.
+	return content
+}
+
+// checkEncoding fails if a rule in content would not match the names that its author has written.
+func checkEncoding(content string) error {
+	if strings.HasPrefix(content, "\xff\xfe") && strings.HasSuffix(content, "\n") {
+		return errors.New("its last line is not in UTF-16 like its first")
+	}
+	for index, line := range strings.Split(decodeText(content), "\n") {
+		if strings.Contains(line, "\x00") || !strings.HasPrefix(line, "#") && (!utf8.ValidString(line) || strings.ContainsRune(line, utf8.RuneError)) {
+			return fmt.Errorf("line %d has a NUL byte or is not valid UTF-8", index+1)
+		}
+	}
+	return nil
 }
 
 // readOuterRules returns the rules of the checkout at checkoutRoot that are not in directory or below it.
@@ -83,9 +109,11 @@ func getPrefix(directory string) string { return strings.TrimPrefix(directory+"/
 
 // parseIgnoreFile returns the rules in content. Like Git, it skips invalid patterns.
 func parseIgnoreFile(origin ignoreFile, content string) []ignoreRule {
-	// PowerShell's redirection writes UTF-16. The decoder replaces invalid input, and does not fail.
 	origin.isHiddenFromGit = strings.HasPrefix(content, "\xff\xfe") || strings.HasPrefix(content, "\xfe\xff")
-	content, _, _ = transform.String(unicode.BOMOverride(transform.Nop), content)
+	if content = decodeText(content); origin.isAllstop {
+		// An appended file brings its own BOM.
+		content = strings.ReplaceAll(content, "\n\ufeff", "\n")
+	}
 	// In a file with LF, a CR may be part of a name, such as macOS's "Icon\r".
 	if !strings.Contains(content, "\n") && strings.Contains(strings.TrimRight(content, "\r"), "\r") {
 		origin.isHiddenFromGit, content = true, strings.ReplaceAll(content, "\r", "\n")

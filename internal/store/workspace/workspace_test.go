@@ -18,6 +18,7 @@ import (
 	"allstop/internal/base/pb"
 	"allstop/internal/net/identity"
 	"allstop/internal/net/transport/transporttest"
+	"allstop/test/harness/knownbug"
 )
 
 func writeFiles(t testing.TB, directory string, contents map[string]string) string {
@@ -78,6 +79,31 @@ func TestIgnoreFileMayBeUTF16(t *testing.T) {
 		".allstopignore": "\xff\xfe\xe9\x00*\x00\r\x00\n\x00", "é.secret": "", "main.c": "",
 	})
 	_, paths := scanPaths(t, directory)
+	require.Equal(t, []string{".allstopignore", "main.c"}, paths)
+}
+
+func TestIgnoreFileInAnotherEncodingIsRefused(t *testing.T) {
+	for _, content := range []string{"cl\xe9.h\n", "\ufeffcl\xe9.h\n", "a\nk\x00\r\x00\n\x00", "a\n\xff\xfek\x00\n\x00", "\xff\xfea\x00\n\x00key\n"} {
+		_, err := Exclusions{}.EnterDirectory(writeFiles(t, t.TempDir(), map[string]string{".allstopignore": content}))
+		require.ErrorContains(t, err, "save the file as UTF-8", "%q", content)
+	}
+}
+
+func TestRuleBesideOneInAnotherEncodingStillApplies(t *testing.T) {
+	directory := writeFiles(t, t.TempDir(), map[string]string{".allstopignore": "key.h\ncl\xe9.h\n"})
+	exclusions, err := Exclusions{}.EnterDirectory(directory)
+	require.Error(t, err)
+	require.True(t, exclusions.ExcludesPath(directory+"/key.h", false))
+}
+
+// Pairs of ASCII bytes are valid UTF-16.
+func TestUTF8WithoutANewlineAfterUTF16IsRefused(t *testing.T) {
+	_, err := Exclusions{}.EnterDirectory(writeFiles(t, t.TempDir(), map[string]string{".allstopignore": "\xff\xfea\x00\n\x00config.h"}))
+	knownbug.ExpectFailure(t, "ignore-rule-in-other-encoding", true, err != nil)
+}
+
+func TestIgnoreFileMayHaveAnAppendedBOMAndAnyComment(t *testing.T) {
+	_, paths := scanPaths(t, writeFiles(t, t.TempDir(), map[string]string{".allstopignore": "# cl\xe9\na\n\ufeffkey\n", "key": "", "main.c": ""}))
 	require.Equal(t, []string{".allstopignore", "main.c"}, paths)
 }
 

@@ -19,9 +19,13 @@ func (s *Shard) NewReport() *pb.ShardReport {
 				header.FromThread, header.ToThread, header.MessageSequence = message.From.Id, envelope.Thread, message.Sequence
 			} else if spawn := envelope.GetSpawn(); spawn != nil {
 				header.Spawn, header.MailboxCount = spawn.Info, uint32(CountUnreceivedMessages(spawn))
+				if spawn.Position == nil {
+					header.EntryFunction = new(spawn.Entry.GetFunction())
+				}
 			} else if envelope.GetCredit() != nil {
 				header.ToThread = envelope.Thread
 			}
+			header.EndedThread = envelope.GetResult().GetThread()
 			report.Unacknowledged = append(report.Unacknowledged, header)
 		}
 	}

@@ -175,9 +175,8 @@ func (b *build) acceptRevision(kind string, stop *debugger.Stop) {
 	snapshot := stop.GetSnapshot()
 	logEvent("EVENT %s: %s", kind, describeRevision(stop))
 	counts[fmt.Sprintf("event: %s, complete=%t", kind, snapshot.Complete)]++
-	// The answer to a resume or step can overtake a revision that precedes EventRunning in the session's stream. A new stream has no such revision.
-	isOvertaken := kind == "revised" && snapshot.Epoch == b.hits.endedEpoch && b.stop == nil && !b.hasReconnected
-	if b.recordHits(stop, isOvertaken); b.stop != nil {
+	if b.recordHits(stop); b.stop != nil {
+		b.hits.openKeys = append(b.hits.openKeys, b.hits.listKeys(stop)...)
 		b.checkRevision(stop)
 	}
 }

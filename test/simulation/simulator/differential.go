@@ -67,6 +67,7 @@ func compareSessions(p *pool) {
 			}
 			counts["check: same stop"]++
 		}
+		compareEdits(p)
 	}
 }
 
@@ -192,7 +193,7 @@ func (s *comparedSession) drawAction(thread *debugger.Thread) pb.StepKind {
 
 // injectFault hands the shards of node over, or if mayFail, kills it or the coordinator. It returns once the pool has recovered.
 func (s *comparedSession) injectFault(node *member, mayFail bool) {
-	kind, duration := drawElement([]faultKind{drain, drain, completeDeparture}), kernel.DrawDuration(time.Second)
+	kind := drawElement([]faultKind{drain, drain, completeDeparture})
 	if mayFail && rand.N(3) > 0 {
 		kind = findFailure("kill")
 	}
@@ -204,10 +205,13 @@ func (s *comparedSession) injectFault(node *member, mayFail bool) {
 		})
 		counts["failovers"]++
 	}
-	if node == nil {
-		return // The build has ended.
+	if node != nil { // Otherwise the build has ended.
+		s.injectFaultOfKind(kind, node)
 	}
-	s.pool.injectFault(kind, node, duration)
+}
+
+func (s *comparedSession) injectFaultOfKind(kind faultKind, node *member) {
+	s.pool.injectFault(kind, node, kernel.DrawDuration(time.Second))
 	s.pool.waitForMembers()
 	if time.Sleep(logRepairDuration); node.isController {
 		time.Sleep(failureDetectionTimeout)

@@ -51,9 +51,9 @@ def compute_sum(count):
         total += index  # @COUNT
     return total
 
-def join_child(thread):
+def join_child(thread, check = True):
     """Sleeps after the join, since a hit at once would share the stop of a step that ends the child, or not, by timing."""
-    return (join_thread(thread, check = False).value or 0, sleep_ms(1000))[0]
+    return (join_thread(thread) if check else join_thread(thread, check = False), sleep_ms(1000))[0]
 
 def run_round(server, index):
     first = wait_and_double(index)
@@ -64,8 +64,8 @@ def run_round(server, index):
     total = compute_sum(4)
     total += join_child(spawn_thread(run_child, index, name = "child"))  # @BREAK
     save_checkpoint()
-    join_child(spawn_thread(fail_child, index, name = "failing", retries = 1))  # @BREAK
-    join_child(spawn_thread(double, 1, name = "unplaceable", labels = {"half": "none"}))
+    join_child(spawn_thread(fail_child, index, name = "failing", retries = 1), check = False)  # @BREAK
+    join_child(spawn_thread(double, 1, name = "unplaceable", labels = {"half": "none"}), check = False)
     total += join_child(spawn_thread(count_down, 2, 0, name = "continuing"))  # @BREAK
     return total
 

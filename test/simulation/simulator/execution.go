@@ -33,16 +33,20 @@ func (b *build) repeatRequest(name string, send func(context.Context) error) {
 func (b *build) startBuild() {
 	b.isStarted = true
 	if rand.N(3) == 0 {
-		for _, breakpoint := range passBreakpoints {
-			b.hits.permanentBreakpoints = append(b.hits.permanentBreakpoints, requireValue(b.session.ResolveBreakpoint(breakpoint)))
-		}
-		b.setBreakpoints(debugger.Breakpoints{})
+		b.setPassBreakpoints()
 	}
 	if rand.N(2) == 0 {
 		go b.repeatRequest("start", b.session.StartBuild)
 	} else {
 		b.repeatRequest("start", b.session.StartBuild)
 	}
+}
+
+func (b *build) setPassBreakpoints() {
+	for _, breakpoint := range passBreakpoints {
+		b.hits.permanentBreakpoints = append(b.hits.permanentBreakpoints, requireValue(b.session.ResolveBreakpoint(breakpoint)))
+	}
+	b.setBreakpoints(debugger.Breakpoints{})
 }
 
 func (b *build) setBreakpoints(breakpoints debugger.Breakpoints) {
@@ -144,7 +148,7 @@ func (b *build) stepThread() {
 func (b *build) refreshStop(ctx context.Context) error {
 	stop, err := debugger.RefreshStop(ctx, b.pool.client, b.id)
 	if err == nil {
-		b.recordHits(stop, false)
+		b.recordHits(stop)
 	}
 	return err
 }
@@ -176,7 +180,15 @@ func (b *build) replaceSession() {
 				return err
 			}
 			time.Sleep(kernel.DrawDuration(time.Second))
-			session, err := debugger.AttachToBuild(ctx, b.pool.client, b.id, b.handleEvent)
+			session, err := debugger.AttachToBuild(ctx, b.pool.client, b.id, func(event debugger.Event) {
+				// If the build has ended meanwhile, the session has only the cut of its failure, which has no epoch.
+				if event.Stop == nil || event.Stop.GetSnapshot().Epoch != 0 {
+					b.handleEvent(event)
+				}
+			})
+			if err == nil && session.IsPostMortem() {
+				return errors.New("the build has ended")
+			}
 			b.session = cmp.Or(session, b.session)
 			return err
 		})

@@ -9,14 +9,14 @@ import (
 	"allstop/internal/base/pb"
 )
 
-// Random plans rarely make a failover coincide with a particular state of a stop, so each seed ends with these three.
+// Random plans rarely make a failover coincide with a particular state of a stop, so each seed ends with these four.
 
 // nodeSilenceDuration is below both the silence of a dead node and a successor's wait for thread lists.
 const nodeSilenceDuration = 3500 * time.Millisecond
 
 // checkFailovers runs each scenario on a new build of a repaired pool.
 func (d *driver) checkFailovers() {
-	scenarios := []func(coordinator *member){d.failOverAtPartialStop, d.failOverBesideSilentNodes, d.failOverBeforeMainStarts}
+	scenarios := []func(coordinator *member){d.failOverAtPartialStop, d.failOverBesideSilentNodes, d.failOverBesideSilentHits, d.failOverBeforeMainStarts}
 	if *hasGroups {
 		scenarios = append(scenarios, d.failZoneDuringAStop)
 	}
@@ -86,6 +86,31 @@ func (d *driver) failOverBesideSilentNodes(coordinator *member) {
 	d.activeFaults.Wait()
 	counts["check: failover beside a silent node"]++
 	b.requiredThreadNames = nil
+}
+
+// failOverBesideSilentHits resumes a successor's stop that lacks the hits of its predecessor's, because their nodes are silent. They must not return.
+func (d *driver) failOverBesideSilentHits(coordinator *member) {
+	b := d.build
+	b.setPassBreakpoints()
+	b.isStarted = true
+	b.repeatRequest("start", b.session.StartBuild)
+	for b.waitUntil(hangTimeout, b.isStopped) && !b.hasEnded() && len(b.stop.revision.GetSnapshot().Hits) == 0 {
+		b.resumeBuild()
+	}
+	if b.hasEnded() {
+		return
+	}
+	b.repeatRequest("inspect hits", b.inspectHits)
+	epoch := b.stop.revision.GetSnapshot().Epoch
+	for _, node := range d.pool.nodes {
+		d.beginFault(findFailure("pause"), node, 2*failureDetectionTimeout)
+	}
+	d.beginFault(findFailure("kill"), coordinator, failureDetectionTimeout)
+	if b.waitUntil(hangTimeout, func() bool { return b.isStopped() && b.session.GetStop().GetSnapshot().Epoch != epoch }); len(b.session.GetStop().GetSnapshot().Hits) == 0 {
+		counts["check: failover beside silent hits"]++
+	}
+	b.resumeBuild()
+	d.activeFaults.Wait()
 }
 
 // failOverBeforeMainStarts gives a successor no answer from any node. Its stop must still list main.

@@ -46,8 +46,8 @@ type hitObservations struct {
 	stepThread       uint32
 	stepKind         pb.StepKind
 	stepOutcomeEpoch ids.Epoch
-	// endedEpoch is that of the last stop that the session has ended.
-	endedEpoch ids.Epoch
+	// openKeys holds the keys of the hits that the session has received since it last ended a stop. A failover may have replaced their stop.
+	openKeys []string
 	// isStepLost is set once a notice has said that a failover cancelled the last step.
 	isStepLost bool
 }
@@ -61,8 +61,8 @@ func newHitObservations() hitObservations {
 	return hitObservations{passKeys: map[string]bool{}, keysByHit: map[shownHit]string{}, countedKeys: map[string]bool{}, consumedKeys: map[string]bool{}, runCounts: map[string]int{}}
 }
 
-// recordHits requires that stop repeats no hit of a stop that the session has ended, unless isOvertaken says that it is that very stop.
-func (b *build) recordHits(stop *debugger.Stop, isOvertaken bool) {
+// recordHits requires that stop repeats no hit of a stop that the session has ended.
+func (b *build) recordHits(stop *debugger.Stop) {
 	h, snapshot := &b.hits, stop.GetSnapshot()
 	// A step into spawn_thread ends in the child.
 	completesStep := func(hit *pb.Hit) bool {
@@ -92,7 +92,7 @@ func (b *build) recordHits(stop *debugger.Stop, isOvertaken bool) {
 		if key != "" && !isKnown && (!h.consumedKeys[key] || mayBeLost && len(truth.runs) > runCount) {
 			h.runCounts[key], h.consumedKeys[key] = len(truth.runs), false
 		}
-		if key != "" && h.consumedKeys[key] && (!isOvertaken || !isKnown) {
+		if key != "" && h.consumedKeys[key] {
 			reportViolation("P1 repeated hit", "epoch %d shows the hit at %s, which an earlier stop has shown", snapshot.Epoch, key)
 		}
 	}
@@ -121,14 +121,23 @@ func (h *hitObservations) recordNotice(text string) {
 	h.isStepLost = h.isStepLost || strings.Contains(text, "has cancelled the step")
 }
 
-// endStop sends a resume or a step, and notes that its success has consumed the hits of stop.
+func (h *hitObservations) listKeys(stop *debugger.Stop) (keys []string) {
+	for _, hit := range stop.GetSnapshot().Hits {
+		keys = append(keys, h.keysByHit[shownHit{hit.Thread, hit.Id}])
+	}
+	return keys
+}
+
+// endStop sends a resume or a step, and notes that its success has consumed the hits of stop, and of those that it has replaced.
 func (b *build) endStop(stop *debugger.Stop, isStep bool, send func() error) error {
 	b.releaseStop()
+	h, openKeys := &b.hits, b.hits.openKeys
+	h.openKeys = nil
 	err := send()
-	if h := &b.hits; err == nil {
-		h.endedEpoch = stop.GetSnapshot().Epoch
-		for _, hit := range stop.GetSnapshot().Hits {
-			key := h.keysByHit[shownHit{hit.Thread, hit.Id}]
+	if err != nil {
+		h.openKeys = append(openKeys, h.openKeys...)
+	} else {
+		for _, key := range append(openKeys, h.listKeys(stop)...) {
 			h.consumedKeys[key], h.steppedKeys = true, append(h.steppedKeys, key)
 		}
 		if !isStep {

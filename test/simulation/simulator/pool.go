@@ -141,27 +141,28 @@ func startPool(clientHost *kernel.Host) *pool {
 	if *hasGroups {
 		zoneCount, nodeCount, routerCount = groupZoneCount, nodeCount+2, groupZoneCount*rand.N(2)
 	}
-	newMember := func(holder identity.Identity, index int) *member {
-		m := &member{Host: kernel.NewHost(holder.Name), isController: holder.Role == identity.RoleController, zone: strconv.Itoa(index % zoneCount)}
+	newMember := func(holder identity.Identity, zone int) *member {
+		m := &member{Host: kernel.NewHost(holder.Name), isController: holder.Role == identity.RoleController, zone: strconv.Itoa(zone)}
 		requireSuccess(identity.WriteCredentials(m.getCredentialsPath(), requireValue(authority.IssueBundleFor(holder, validity))))
 		return m
 	}
 	var addresses []string
 	addressesByName := map[string]string{}
 	for index := range drawElement([]int{3, 3, 3, 3, 3, 3, 3, 5}) {
-		m := newMember(identity.Identity{Role: identity.RoleController, Name: fmt.Sprint("ctl-", index)}, index)
+		// Controllers refuse to create a pool with their majority in one zone, so they have three also if the nodes have two.
+		m := newMember(identity.Identity{Role: identity.RoleController, Name: fmt.Sprint("ctl-", index)}, index%groupZoneCount)
 		addresses, addressesByName[m.Name] = append(addresses, m.getAddress()), m.getAddress()
 		m.runDaemon = func(ctx context.Context, dataDirectory string) error {
 			return controller.RunDaemon(ctx, controller.Config{
 				ListenAddress: m.getAddress(), DataDirectory: dataDirectory, CredentialsFile: m.getCredentialsPath(),
-				Controllers: addressesByName, Bootstrap: m.runCount == 1, Zone: getControllerZone(m),
+				Controllers: addressesByName, Bootstrap: m.runCount == 1, Zone: m.zone,
 			})
 		}
 		p.controllers = append(p.controllers, m)
 	}
 	for index := range nodeCount + routerCount {
 		isRouter := index >= nodeCount
-		m := newMember(identity.Identity{Role: identity.RoleNode, Name: fmt.Sprint("node-", index), MayRoute: isRouter}, index)
+		m := newMember(identity.Identity{Role: identity.RoleNode, Name: fmt.Sprint("node-", index), MayRoute: isRouter}, index%zoneCount)
 		m.isSpot = *hasGroups && index >= zoneCount && !isRouter
 		// No group has all nodes of a half, which the workload's threads ask for.
 		labels := map[string]string{"zone": m.zone, "spot": strconv.FormatBool(m.isSpot), "half": strconv.Itoa(index % 2)}
@@ -224,12 +225,4 @@ func retryUntilSuccess(description string, attempt func(context.Context) error) 
 			reportViolation("P0 hang", "%s did not succeed within %v: %v", description, hangTimeout, err)
 		}
 	}
-}
-
-// getControllerZone returns no zone in a pool with two, since controllers refuse to create one with their majority in a zone.
-func getControllerZone(m *member) string {
-	if *hasGroups {
-		return m.zone
-	}
-	return ""
 }

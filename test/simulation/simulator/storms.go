@@ -14,6 +14,7 @@ import (
 	"allstop/internal/base/wakeup"
 	"allstop/internal/client"
 	"allstop/internal/debug/debugger"
+	"allstop/internal/stop/epoch"
 )
 
 // This file stops builds at breakpoints for which coalescing has much to wait for. No fault occurs, so each stop must be complete.
@@ -27,6 +28,8 @@ const (
 	sleeperCount        = 96
 	// maxStormParkDuration is twice the window of coalescing. Computation takes no virtual time, so only a sleep can exceed it.
 	maxStormParkDuration = 4 * time.Millisecond
+	// relayTimeout is how long a stop follows wakeups through threads that cannot hit.
+	relayTimeout = epoch.StopTimeout - epoch.ReportTimeout
 	// Each node's packets are delayed by minNodeDelay to maxNodeDelay. slowNodeDelay is that of a machine whose reports are only just in time.
 	minNodeDelay, maxNodeDelay, slowNodeDelay = time.Millisecond, 4 * time.Millisecond, 40 * time.Millisecond
 )
@@ -43,6 +46,9 @@ func (d *driver) checkStorms() {
 	}
 	d.pool.runStorms("pipeline", pipelineThreadCount, 0)
 	d.pool.runStorms("storm", stormThreadCount, sleeperCount)
+	for _, marker := range []string{"spawns", "joins", "relayed joins", "messages"} {
+		d.pool.runStorms(marker, stormThreadCount, sleeperCount/8)
+	}
 	d.pool.setNodeDelay(drawElement(d.pool.nodes), slowNodeDelay)
 	d.pool.runStorms("pipeline", pipelineThreadCount, 0)
 }
@@ -77,11 +83,15 @@ func (p *pool) runStorms(marker string, threadCount, sleeperCount int) {
 		if !snapshot.Complete {
 			reportViolation("P1 partial stop", "a stop in a %s without a fault was partial: %v", marker, snapshot.Timing)
 		}
-		if marker == "storm" && len(snapshot.Hits) != threadCount {
+		if duration := time.Duration(snapshot.Timing.LastReportNs); marker == "relayed joins" && len(snapshot.Hits) < threadCount && duration >= relayTimeout &&
+			snapshot.Timing.CoalescingLimit == pb.CoalescingLimit_COALESCING_LIMIT_TIME {
+			break // The next stop has the rest of this storm.
+		}
+		if marker != "pipeline" && len(snapshot.Hits) != threadCount {
 			reportViolation("P1 split storm", "the stop has %d hits, expected %d: %v", len(snapshot.Hits), threadCount, snapshot.Timing)
 		}
 		if duration := time.Duration(snapshot.Timing.SlowestParkNs); marker == "storm" && duration > maxStormParkDuration {
-			reportViolation("P3 late stop", "a node has coalesced for %v beside threads that cannot hit, expected at most %v", duration, maxStormParkDuration)
+			reportViolation("P3 late stop", "a node has coalesced for %v beside threads that cannot hit, expected at most %v: %v", duration, maxStormParkDuration, snapshot.Timing)
 		}
 		counts["check: stop in a "+marker]++
 	}

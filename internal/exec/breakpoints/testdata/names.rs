@@ -2,7 +2,8 @@
 static LIMIT: i32 = 1;
 static DEPTH: i32 = 3;
 
-fn read_value(value: i32) { std::hint::black_box(value); }
+// The references keep the statics in the program. rustc 1.63 discards one whose address is never taken.
+fn read_values(_values: &[&i32]) {}
 
 mod disk { pub static LIMIT: i32 = 200; pub static SIZE: i32 = 203; }
 
@@ -14,7 +15,7 @@ mod net {
     impl Drop for Socket {
         fn drop(&mut self) {
             (|| {
-                crate::read_value(LIMIT + SIZE + PORT); // module
+                crate::read_values(&[&LIMIT, &SIZE, &PORT]); // module
             })();
         }
     }
@@ -24,7 +25,7 @@ fn visit_depth(depth: Option<i32>) {
     static DEPTH: i32 = 70;
     match depth {
         Some(level) if level > 0 => {
-            read_value(level + DEPTH); // guard
+            read_values(&[&level, &DEPTH]); // guard
         }
         _ => {}
     }
@@ -33,5 +34,5 @@ fn visit_depth(depth: Option<i32>) {
 fn main() {
     drop(net::Socket);
     visit_depth(Some(9));
-    read_value(LIMIT + DEPTH + disk::SIZE);
+    read_values(&[&LIMIT, &DEPTH, &disk::SIZE]);
 }

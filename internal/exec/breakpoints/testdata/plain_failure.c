@@ -1,1 +1,5 @@
-int main(int count, char **arguments) { return arguments[0][0] * count != 0; }
+// It exits with 1, after an overflow if it has an argument.
+int main(int count, char **arguments) {
+  volatile int sum = count + 0x7ffffffe;
+  return sum != 0;
+}

@@ -31,6 +31,8 @@ type CrashConfig struct {
 	GetDirectory func() (string, error)
 	// HandleHit may be nil. It gets each crash that the command has not expected, which stays alive until it returns. ctx ends with the command.
 	HandleHit func(ctx context.Context, hit *pb.Hit)
+	// LocateSites runs backtrace.Locator.LocateSites in an unwinder. It returns nil after a failure.
+	LocateSites func(ctx context.Context, file *os.File, queries []backtrace.SiteQuery) []backtrace.SiteList
 }
 
 // CrashRecorder shows debuggers each process of a command that a signal or a sanitizer is about to end, and then writes its core file.
@@ -118,7 +120,7 @@ func (r *CrashRecorder) HandleExit(stop tracing.Stop) (isHeld bool) {
 		return false
 	}
 	// Another thread of the process can get here before the one that has called exit_group.
-	_, isForeignCode := findExitingCode(kernel.ThreadStatus{PID: stop.TID, TID: stop.TID})
+	_, _, isForeignCode := findExitingCode(kernel.ThreadStatus{PID: stop.TID, TID: stop.TID})
 	return (isForeignCode || HasShadowMemory(stop.TID)) && r.beginCrash(&crash{tid: stop.TID, exitCode: exit.ExitStatus()}, kernel.ReadThreadStatus(stop.TID))
 }
 
@@ -177,7 +179,7 @@ func (r *CrashRecorder) handleCrashLocked(c *crash, isExpected bool) error {
 		return err
 	}
 	if c.signal == 0 {
-		index := slices.IndexFunc(threads, isSanitizerExit)
+		index := slices.IndexFunc(threads, r.isSanitizerExit)
 		if index < 0 {
 			return nil
 		}

@@ -27,7 +27,9 @@ const (
 var mentionedStrings = map[string]Mentions{
 	"ptrace": MentionsTracing, "TracerPid": MentionsTracing, "asan.so": MentionsTracing, "lsan.so": MentionsTracing, "libclang_rt.asan": MentionsTracing,
 	"__sanitizer_report_error_summary": mentionsSanitizer, "\xff Go buildinf:": mentionsGo,
-	"__tsan_init": mentionsRecovery, "libtsan.so": mentionsRecovery, "__ubsan_handle_": mentionsRecovery, "libubsan.so": mentionsRecovery,
+	// GCC's static runtimes export no symbol, but load this format.
+	"SUMMARY: %s: %s": mentionsSanitizer,
+	"__tsan_init":     mentionsRecovery, "libtsan.so": mentionsRecovery, "__ubsan_handle_": mentionsRecovery, "libubsan.so": mentionsRecovery,
 }
 
 // FindMentions returns the topics of text.
@@ -100,16 +102,33 @@ func searchFile(file *os.File, size int64) (found Mentions) {
 	return found
 }
 
-// listSegmentEnds returns the offset at which each loaded segment ends, or nil unless file is dynamically linked and has 64 bits.
-func listSegmentEnds(file io.ReaderAt) (ends []int64) {
-	const maxOffset, maxSegmentCount = 1 << 61, 256
+const maxOffset = 1 << 61
+
+// readSegments returns nil unless file is an ELF file with 64 bits.
+func readSegments(file io.ReaderAt) []elf.Prog64 {
+	const maxSegmentCount = 256
 	var header elf.Header64
 	if binary.Read(io.NewSectionReader(file, 0, maxOffset), binary.LittleEndian, &header) != nil || elf.Class(header.Ident[elf.EI_CLASS]) != elf.ELFCLASS64 {
 		return nil
 	}
 	segments := make([]elf.Prog64, min(header.Phnum, maxSegmentCount))
-	if binary.Read(io.NewSectionReader(file, int64(header.Phoff%maxOffset), maxOffset), binary.LittleEndian, segments) != nil ||
-		!slices.ContainsFunc(segments, func(segment elf.Prog64) bool { return elf.ProgType(segment.Type) == elf.PT_DYNAMIC }) {
+	if binary.Read(io.NewSectionReader(file, int64(header.Phoff%maxOffset), maxOffset), binary.LittleEndian, segments) != nil {
+		return nil
+	}
+	return segments
+}
+
+func hasSegment(segments []elf.Prog64, segmentType elf.ProgType) bool {
+	return slices.ContainsFunc(segments, func(segment elf.Prog64) bool { return elf.ProgType(segment.Type) == segmentType })
+}
+
+// hasInterpreter is false for a static program, also for one that is position-independent.
+func hasInterpreter(file io.ReaderAt) bool { return hasSegment(readSegments(file), elf.PT_INTERP) }
+
+// listSegmentEnds returns the offset at which each loaded segment ends, or nil unless file is dynamically linked and has 64 bits.
+func listSegmentEnds(file io.ReaderAt) (ends []int64) {
+	segments := readSegments(file)
+	if !hasSegment(segments, elf.PT_DYNAMIC) {
 		return nil
 	}
 	for _, segment := range segments {

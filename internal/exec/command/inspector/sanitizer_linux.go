@@ -26,27 +26,27 @@ func HasShadowMemory(tid int) bool {
 	return kernel.ParseField(kernel.ReadThreadStatus(tid), "VmSize:")<<10 >= minSize
 }
 
-// findExitingCode returns the mapping from which the stopped thread has called exit_group, unless that is the C library.
-func findExitingCode(thread kernel.ThreadStatus) (_ backtrace.Mapping, isFound bool) {
+// findExitingCode returns the mapping and the offset in its file from which the stopped thread has called exit_group, unless that is the C library.
+func findExitingCode(thread kernel.ThreadStatus) (_ backtrace.Mapping, fileOffset uint64, isFound bool) {
 	// The first word is the number of the call, and the last one the program counter.
 	call, _ := kernel.ReadFile(thread.GetPath() + "syscall") // The thread may have been killed.
 	words := strings.Fields(string(call))
 	if len(words) == 0 || words[0] != strconv.Itoa(unix.SYS_EXIT_GROUP) {
-		return backtrace.Mapping{}, false
+		return backtrace.Mapping{}, 0, false
 	}
 	address, _ := strconv.ParseUint(words[len(words)-1], 0, 64)
 	listing, _ := kernel.ReadFile(thread.GetPath() + "maps")
 	for _, mapping := range backtrace.ParseMappings(string(listing)) {
 		if mapping.Start <= address && address < mapping.End {
-			return mapping, path.IsAbs(mapping.Path) && !strings.HasPrefix(path.Base(mapping.Path), "libc.so")
+			return mapping, address - mapping.Start + mapping.Offset, path.IsAbs(mapping.Path) && !strings.HasPrefix(path.Base(mapping.Path), "libc.so")
 		}
 	}
-	return backtrace.Mapping{}, false
+	return backtrace.Mapping{}, 0, false
 }
 
 // isSanitizerExit reports whether a sanitizer's runtime has called exit_group in the stopped thread.
-func isSanitizerExit(thread kernel.ThreadStatus) bool {
-	mapping, isFound := findExitingCode(thread)
+func (r *CrashRecorder) isSanitizerExit(thread kernel.ThreadStatus) bool {
+	mapping, fileOffset, isFound := findExitingCode(thread)
 	if !isFound {
 		return false
 	}
@@ -59,7 +59,19 @@ func isSanitizerExit(thread kernel.ThreadStatus) bool {
 	}
 	defer file.Close()
 	// A Go program with the race detector has such a runtime, but makes all its system calls itself.
-	return ReadMentions(file)&(mentionsSanitizer|mentionsGo) == mentionsSanitizer
+	return ReadMentions(file)&(mentionsSanitizer|mentionsGo) == mentionsSanitizer && (hasInterpreter(file) || r.isInSanitizerExitFunction(file, fileOffset))
+}
+
+// isInSanitizerExitFunction tells the exit of a sanitizer from that of the C library in a static program, unless that is stripped.
+// fileOffset follows the system call.
+func (r *CrashRecorder) isInSanitizerExitFunction(file *os.File, fileOffset uint64) bool {
+	lists := r.config.LocateSites(r.ctx, file, []backtrace.SiteQuery{{Symbol: "_ZN11__sanitizer14internal__exitEi"}, {SystemCalls: []uint64{unix.SYS_EXIT_GROUP}}})
+	if len(lists) < 2 || len(lists[0].Sites) == 0 {
+		return false
+	}
+	// The function has one such call.
+	index := slices.IndexFunc(lists[1].Sites, func(call backtrace.Site) bool { return call.Offset >= lists[0].Sites[0].Offset })
+	return index >= 0 && lists[1].Sites[index].Offset+uint64(len(backtrace.SystemCallCode)) == fileOffset
 }
 
 // HasRecoveringSanitizer reports whether the program of tid has a sanitizer that goes on after a report.

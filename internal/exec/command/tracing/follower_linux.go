@@ -67,6 +67,9 @@ func (s Stop) IsGroupStop() bool {
 // SetFollower must run in an operation of t.
 func (t *Tracer) SetFollower(follower Follower) { t.follower = follower }
 
+// IsFollowed reports whether the follower needs tid to stay traced. It must run on the tracer's thread.
+func (t *Tracer) IsFollowed(tid int) bool { return t.follower.IsFollowing(tid) }
+
 // HasDefaultAction reports whether the program neither handles nor ignores the signal of stop. status is the thread's status file.
 // It must run on the tracer's thread.
 func (t *Tracer) HasDefaultAction(stop Stop, status []byte) bool {

@@ -17,6 +17,9 @@ func (t *Tracer) LendThread(tid, borrowerTID int) {
 	}
 }
 
+// ReleaseStoppedThread detaches tid at the end of its present stop, or of the transfer that this stop has interrupted. It may be called only from Watch.HandleStop.
+func (t *Tracer) ReleaseStoppedThread(tid int) { t.transferringTIDs[tid] = true }
+
 // LendThreads is LendThread for a borrower that waits elsewhere. It returns once the threads that isSelected accepts are detached.
 func (t *Tracer) LendThreads(borrowerTID int, isSelected func(tid int) bool) {
 	t.DetachThreads(func(tid int) bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync/atomic"
@@ -19,6 +20,8 @@ var (
 	memorySize atomic.Int64
 	// claimedSize is what the long operations in progress may yet allocate.
 	claimedSize atomic.Int64
+	// isCollecting is set during a garbage collection that awaitCollection has started.
+	isCollecting atomic.Bool
 )
 
 // SetMemorySize states the memory that the process may use, with its children. Garbage collection
@@ -39,9 +42,9 @@ func GetHeapLimit() int { return int(min(getMemorySize()/3, debug.SetMemoryLimit
 func GetHeapCapacity() int { return GetHeapLimit() / 3 * 4 }
 
 // GetLiveSize returns the size of the goroutines' stacks, and of the objects that survived the last garbage collection.
-func GetLiveSize() int {
-	return readMetric("/gc/heap/live:bytes") + readMetric("/memory/classes/heap/stacks:bytes")
-}
+func GetLiveSize() int { return readMetric("/gc/heap/live:bytes") + getStackSize() }
+
+func getStackSize() int { return readMetric("/memory/classes/heap/stacks:bytes") }
 
 // getHeapSize includes garbage.
 func getHeapSize() int { return readMetric("/memory/classes/heap/objects:bytes") }
@@ -81,6 +84,29 @@ func (m *Meter) awaitHeap(size int) error {
 		}
 	}
 	claimedSize.Add(-int64(size))
+	return nil
+}
+
+// isCollectionOverdue reports whether the heap exceeds its capacity, and has grown significantly since the last garbage collection.
+func isCollectionOverdue() bool {
+	return getHeapSize()+getStackSize() > max(GetHeapCapacity(), GetLiveSize()+GetHeapLimit()/16)
+}
+
+// awaitCollection polls until no garbage collection is overdue. Go limits its collector to half of the
+// CPU time, and then lets goroutines allocate beyond GOMEMLIMIT for as long as a collection takes.
+func (m *Meter) awaitCollection() error {
+	for isCollectionOverdue() {
+		if isCollecting.CompareAndSwap(false, true) {
+			go func() {
+				defer isCollecting.Store(false)
+				runtime.GC()
+			}()
+		}
+		time.Sleep(waitPollInterval)
+		if err := m.observer.PollThread(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -93,6 +93,9 @@ func (m *Meter) auditMemory() error {
 	audit.remainingBudget -= audit.uncheckedSize
 	audit.uncheckedSize, audit.pendingSize, audit.isAuditing = 0, 0, true
 	defer func() { audit.isAuditing = false }()
+	if err := m.awaitCollection(); err != nil {
+		return err
+	}
 	isHeapFull := GetLiveSize() > GetHeapLimit()
 	if isHeapFull && m.NotifyPressure != nil {
 		m.NotifyPressure()

@@ -30,23 +30,28 @@ var leafMethods = slices.Concat(starlark.String("").AttrNames(), new(starlark.Li
 
 // callGraph maps a name to the names of the top-level functions that call or spawn it. It ignores files and scopes, and counts a nested
 // function as part of the one around it, so it has extra edges. A call goes to anyValue unless its form proves which function it runs.
+// The value of an edge is false if the caller only spawns the callee.
 type callGraph map[string]map[string]bool
 
-func (g callGraph) addEdge(caller, callee string) {
+func (g callGraph) addEdge(caller, callee string) { g.addEdgeOfKind(caller, callee, true) }
+
+func (g callGraph) addEdgeOfKind(caller, callee string, isCall bool) {
 	if g[callee] == nil {
 		g[callee] = map[string]bool{}
 	}
-	g[callee][caller] = true
+	g[callee][caller] = g[callee][caller] || isCall
 }
 
 // findCallers returns names, and each name that has a path to one of them.
-func (g callGraph) findCallers(names []string) map[string]bool {
+func (g callGraph) findCallers(names []string, followsSpawns bool) map[string]bool {
 	pendingNames, isFound := slices.Clone(names), map[string]bool{}
 	for index := 0; index < len(pendingNames); index++ {
 		if name := pendingNames[index]; !isFound[name] {
 			isFound[name] = true
-			for caller := range g[name] {
-				pendingNames = append(pendingNames, caller)
+			for caller, isCall := range g[name] {
+				if isCall || followsSpawns {
+					pendingNames = append(pendingNames, caller)
+				}
 			}
 		}
 	}
@@ -160,7 +165,7 @@ func (a fileAnalysis) addEntry(caller, builtinName string, arguments []syntax.Ex
 	entry, isName := arguments[0].(*syntax.Ident)
 	if isName {
 		a.classified[entry] = true
-		a.addEdge(caller, entry.Name)
+		a.addEdgeOfKind(caller, entry.Name, builtinName != "spawn_thread")
 	}
 	return isName
 }
@@ -183,6 +188,15 @@ func findCalleeName(call *syntax.CallExpr) *syntax.Ident {
 // one of sites or call one of builtinNames, or may spawn a thread that does. Messages and joins are not edges, since their
 // receivers are unknown: a stop awaits those that are under way by its marker and delivery rounds.
 func (x *Index) FindReachingEntries(sites []int, builtinNames ...string) []bool {
+	return x.findEntries(sites, builtinNames, true)
+}
+
+// FindCallingEntries is FindReachingEntries without the entry functions that only spawn such a thread.
+func (x *Index) FindCallingEntries(sites []int, builtinNames ...string) []bool {
+	return x.findEntries(sites, builtinNames, false)
+}
+
+func (x *Index) findEntries(sites []int, builtinNames []string, followsSpawns bool) []bool {
 	names := slices.Clone(builtinNames)
 	for _, index := range sites {
 		site := x.Sites[index]
@@ -192,7 +206,7 @@ func (x *Index) FindReachingEntries(sites []int, builtinNames ...string) []bool 
 			}
 		}
 	}
-	isReaching := x.callGraph.findCallers(names)
+	isReaching := x.callGraph.findCallers(names, followsSpawns)
 	entries := make([]bool, len(x.Functions))
 	for index, function := range x.Functions {
 		entries[index] = isReaching[function.Name] || !function.isDef && isReaching[anyValue]

@@ -1,0 +1,5 @@
+struct Counter {
+  static int total;
+  void run();
+};
+int Counter::total = 600;
