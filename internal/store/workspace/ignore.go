@@ -66,8 +66,8 @@ func decodeText(content string) string {
 
 // checkEncoding fails if a rule in content would not match the names that its author has written.
 func checkEncoding(content string) error {
-	if strings.HasPrefix(content, "\xff\xfe") && strings.HasSuffix(content, "\n") {
-		return errors.New("its last line is not in UTF-16 like its first")
+	if offset := findLineOutsideUTF16(content); offset >= 0 {
+		return fmt.Errorf("the line at byte offset %d may not be in UTF-16 like the file's start", offset)
 	}
 	for index, line := range strings.Split(decodeText(content), "\n") {
 		if strings.Contains(line, "\x00") || !strings.HasPrefix(line, "#") && (!utf8.ValidString(line) || strings.ContainsRune(line, utf8.RuneError)) {
@@ -75,6 +75,29 @@ func checkEncoding(content string) error {
 		}
 	}
 	return nil
+}
+
+// findLineOutsideUTF16 returns the byte offset of the first line of a file in UTF-16 that is also a line of text in an 8-bit encoding, or -1.
+// Pairs of such bytes are valid UTF-16, so the decoder does not notice them. Any ASCII character in UTF-16, also the newline, has a NUL byte.
+func findLineOutsideUTF16(content string) int {
+	isLittleEndian := strings.HasPrefix(content, "\xff\xfe")
+	if !isLittleEndian && !strings.HasPrefix(content, "\xfe\xff") {
+		return -1
+	}
+	const unitSize = 2
+	isControl := func(character rune) bool { return character < ' ' && character != '\t' && character != '\r' }
+	for start := unitSize; start < len(content); {
+		line, rest, _ := strings.Cut(content[start:], "\n")
+		hasWideNewline := isLittleEndian && strings.HasPrefix(rest, "\x00")
+		if hasWideNewline {
+			rest = rest[1:]
+		}
+		if !strings.ContainsFunc(line, isControl) && (!hasWideNewline || (start+len(line))%unitSize != 0) {
+			return start
+		}
+		start = len(content) - len(rest)
+	}
+	return -1
 }
 
 // readOuterRules returns the rules of the checkout at checkoutRoot that are not in directory or below it.

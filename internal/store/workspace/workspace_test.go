@@ -2,6 +2,7 @@ package workspace
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"unicode/utf16"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,7 +20,6 @@ import (
 	"allstop/internal/base/pb"
 	"allstop/internal/net/identity"
 	"allstop/internal/net/transport/transporttest"
-	"allstop/test/harness/knownbug"
 )
 
 func writeFiles(t testing.TB, directory string, contents map[string]string) string {
@@ -96,10 +97,30 @@ func TestRuleBesideOneInAnotherEncodingStillApplies(t *testing.T) {
 	require.True(t, exclusions.ExcludesPath(directory+"/key.h", false))
 }
 
-// Pairs of ASCII bytes are valid UTF-16.
-func TestUTF8WithoutANewlineAfterUTF16IsRefused(t *testing.T) {
+// Pairs of ASCII bytes are valid UTF-16. The test appends up to three texts to a file, in each order.
+func TestUTF8WithinUTF16IsRefused(t *testing.T) {
+	for _, order := range []binary.AppendByteOrder{binary.LittleEndian, binary.BigEndian} {
+		encodeText := func(text string) string {
+			var encoded []byte
+			for _, unit := range utf16.Encode([]rune(text)) {
+				encoded = order.AppendUint16(encoded, unit)
+			}
+			return string(encoded)
+		}
+		validTexts := []string{"", encodeText("a\n"), encodeText("\ufeffключ\r\n"), encodeText("秘密\n"), encodeText("一\r\n\r\n")}
+		texts := append([]string{"key\n", "key\r\n", "\n", "\r\n", "# a\n", "clé\r\n", "cl\xe9\n", "\ufeffkeys\n"}, validTexts...)
+		for _, first := range texts {
+			for _, second := range texts {
+				for _, last := range append(slices.Clone(texts), "config.h", "key.h") {
+					content := encodeText("\ufeff") + first + second + last
+					isValid := slices.Contains(validTexts, first) && slices.Contains(validTexts, second) && slices.Contains(validTexts, last)
+					require.Equal(t, isValid, checkEncoding(content) == nil, "%q", content)
+				}
+			}
+		}
+	}
 	_, err := Exclusions{}.EnterDirectory(writeFiles(t, t.TempDir(), map[string]string{".allstopignore": "\xff\xfea\x00\n\x00config.h"}))
-	knownbug.ExpectFailure(t, "ignore-rule-in-other-encoding", true, err != nil)
+	require.ErrorContains(t, err, "byte offset 6")
 }
 
 func TestIgnoreFileMayHaveAnAppendedBOMAndAnyComment(t *testing.T) {
