@@ -1,6 +1,6 @@
 # parent-of-removed-directory: `../NAME` from a removed directory finds none of the user's files
 
-Ids: parent-of-removed-directory. Tier 1. Status: fixed, except through a link of `/proc`
+Ids: parent-of-removed-directory. Tier 1. Status: fixed
 
 **Found by** a tester of 07d32c84. 6d2c6a85 has it too.
 
@@ -10,8 +10,8 @@ Ids: parent-of-removed-directory. Tier 1. Status: fixed, except through a link o
 
 **Fix** The leading `..` components of such a name are applied to that text, which has no links.
 
-**Open** A second test found that `/proc/self/cwd/../NAME` and `/dev/fd/N/../NAME` still follow that text. No fix was tried.
+A second test found that `/proc/self/cwd/../NAME` and `/dev/fd/N/../NAME` still followed that text. A lookup now takes such a target of a link in `/proc` without following links, and may leave it through `..`.
 
-**Test** `TestParentOfARemovedWorkingDirectoryHasTheFilesOfTheClient`. `TestParentOfARemovedDirectoryIsReachedThroughProc` is an expected failure.
+**Test** `TestParentOfARemovedWorkingDirectoryHasTheFilesOfTheClient` and `TestParentOfARemovedDirectoryIsReachedThroughProc`.
 
 **Cost** None.

@@ -1,6 +1,6 @@
 # time-macro-cached-with-inline-zone: `TZ=:` in a command lets `__TIME__` come from the cache
 
-Ids: time-macro-cached-with-inline-zone. Tier 1. Status: partly fixed (not if a script sets `TZ` without that text)
+Ids: time-macro-cached-with-inline-zone. Tier 1. Status: fixed
 
 **Found by** a tester of 6d2c6a85.
 
@@ -8,10 +8,11 @@ Ids: time-macro-cached-with-inline-zone. Tier 1. Status: partly fixed (not if a 
 
 **Cause** glibc looks up no zone file for that value. The search of the inputs for such macros was made only with `TZ` in the environment.
 
-**Fix** It is also made if the command line has `TZ=`, or a text file that a `--remote` program or an action has read.
+**Fix** The agent reads `TZ` from the environment of each `execve`. The value `:` makes the command uncacheable. A lookup of the file that another value names counts as one of the time zone, also outside `zoneinfo`. With any value the inputs are searched for the macros, since other C libraries may look up no file.
 
-**Open** A second test found that `: ${TZ:=:}; export TZ` and Perl's `$ENV{TZ}` escape that search. Reading the environment of each `execve` would cover them, and was not tried.
+The first fix searched the command line and scripts for the text `TZ=`. A tester escaped that with `: ${TZ:=:}; export TZ` and Perl's `$ENV{TZ}`. Always searching for the macros was rejected: it misses `date` and `-DNOW=__TIME__`, and Bazel's flags mention them.
+A program that sets `TZ` in its own memory and then formats a date is like any that reads the clock, which the cache does not see.
 
-**Test** Two cases in the test of time zones in `test/userfiles/cache_test.go`. `TestScriptThatComputesItsTimeZoneIsNotCached` is an expected failure.
+**Test** `TestTimeZoneOfAnyProgramKeepsADateOutOfTheCache` and `TestClockAndFileTimesAreNeverStale` in `test/userfiles`.
 
-**Cost** The inputs of such a program are searched for one more text.
+**Cost** Two more reads of the process's memory for each `execve`. No edge with `TZ=:` is cached.

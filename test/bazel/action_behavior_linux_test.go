@@ -172,6 +172,16 @@ func TestEndpointOutlivesTheRemovalOfItsDirectory(t *testing.T) {
 	}
 }
 
+func TestActionWithAPropertyReplacesAnInputFileWithADirectory(t *testing.T) {
+	t.Parallel()
+	c, _ := startEndpoint(t, harness.BorrowCluster(t))
+	root := &repb.Directory{Files: []*repb.FileNode{{Name: "input", Digest: c.UploadContent("old\n")}}}
+	script := reapitest.NewScript("rm input && mkdir -p input/deep && echo new >input/deep/file && cp input/deep/file out", "input", "out")
+	result := c.RequireResult(c.UploadAction(&repb.Action{Platform: linuxPlatform}, script, root)).Result
+	require.Equal(t, "new\n", c.ReadContent(result.OutputFiles[0].Digest))
+	require.Len(t, result.OutputDirectories, 1)
+}
+
 // The second action of each cluster has another input below the renamed directory.
 func TestActionWithAPropertyRenamesAnInputDirectory(t *testing.T) {
 	t.Parallel()

@@ -173,6 +173,30 @@ func TestClockAndFileTimesAreNeverStale(t *testing.T) {
 	require.False(t, p.requireLocalResult(script, usesFileTimes).isCached)
 }
 
+func TestTimeZoneOfAnyProgramKeepsADateOutOfTheCache(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "perl")
+	p := newProject(t, startCluster(t), "alice", files{"src/date.c": "char *text = __DATE__;\n"})
+	for script, expectedReason := range map[string]string{
+		": ${TZ:=:}; export TZ; date":                 "TZ is set",
+		": ${TZ:=UTC0}; export TZ; cat ../src/date.c": "TZ is set",
+		`perl -e '$ENV{TZ} = ":"; exec "date"'`:       "TZ is set",
+		"env -i $(seq -f V%g= 2000) T''Z=: /bin/date": "TZ is set",
+		"TZ=:$PWD/zone date":                          "looked up the time zone",
+		"TZDIR=$PWD TZ=Custom date":                   "looked up the time zone",
+		"TZDIR=$PWD TZ= date":                         "looked up the time zone",
+		"MY_TZ=: TZX=: T= cat ../src/date.c # TZ=":    "",
+		"TZ=UTC0 env -i /bin/true":                    "",
+	} {
+		p.writeFiles(files{"src/script": script})
+		first := p.runScript("sh SRC/script")
+		require.Zero(t, first.exitCode, first.output)
+		require.Empty(t, first.FallbackReason, script)
+		require.Contains(t, first.reason, expectedReason, script)
+		require.Equal(t, expectedReason == "", p.runScript("sh SRC/script").isCached, script)
+	}
+}
+
 // runWithFact runs script with a client that claims fact.
 func (p *project) runWithFact(script string, fact *pb.FileFact) outcome {
 	j := p.beginJob(script)

@@ -56,3 +56,35 @@ func TestLockOfTheClientIsVisibleToAnEdgeOrAction(t *testing.T) {
 		require.Contains(t, p.runScript(script, setAction).FallbackReason, "has a lock", script)
 	}
 }
+
+func TestLockOfTheClientIsVisibleThroughANewName(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "flock")
+	p := newProject(t, startCluster(t), "alice", files{"src/unused": "", "build/state/lock": "", "build/other": ""})
+	runScript := func(script string) outcome {
+		p.writeFiles(files{"src/script": "set -e; " + script + "; rm -rf renamed linked other moved"})
+		return p.runScript("sh SRC/script")
+	}
+	scripts := []string{
+		"mv state/lock renamed; flock -n renamed true",
+		"mv state/lock first; mv first other; flock -n other true",
+		"ln state/lock linked; flock -n linked true",
+		"exec 7<state/lock; rm state/lock; flock -n 7",
+		"mv state moved; flock -n moved/lock true",
+	}
+	// No result of these runs may come from the cache below.
+	for _, script := range scripts {
+		o := runScript(script)
+		require.True(t, o.FallbackReason == "" && o.exitCode == 0, "%s: %s%s", script, o.FallbackReason, o.output)
+	}
+	file, err := os.Open(p.getPath("build/state/lock"))
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, unix.Flock(int(file.Fd()), unix.LOCK_EX))
+	for _, script := range scripts {
+		require.Contains(t, runScript(script).FallbackReason, "has a lock", script)
+	}
+	for _, script := range []string{"mv state/lock renamed; flock -n new true", "cat state/lock; mv other renamed; flock -n renamed true"} {
+		require.Empty(t, runScript(script).FallbackReason, script)
+	}
+}

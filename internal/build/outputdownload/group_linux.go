@@ -15,7 +15,7 @@ func getGroupID(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).
 // findInheritedGroup returns the group that the kernel gives a new file at filePath, whose parents need not exist yet.
 func findInheritedGroup(filePath string) int {
 	parent := path.Dir(filePath)
-	switch info, err := os.Stat(parent); {
+	switch info, err := os.Lstat(parent); {
 	case (err != nil || !info.IsDir()) && parent != filePath:
 		return findInheritedGroup(parent)
 	case err == nil && info.Mode()&fs.ModeSetgid != 0:

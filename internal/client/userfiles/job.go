@@ -283,8 +283,9 @@ func (j *Job) VerifyReport(encoded []byte) (*Verification, error) {
 			return &Verification{FallbackReason: fmt.Sprintf("it locks %s, on which a process on this machine has a lock", record.node.path)}, nil
 		}
 	}
+	replacedFiles := map[string]string{}
 	for _, change := range report.Changes {
-		if fallbackReason, err := j.checkChange(change); fallbackReason != "" || err != nil {
+		if fallbackReason, err := j.checkChange(change, replacedFiles); fallbackReason != "" || err != nil {
 			return &Verification{FallbackReason: fallbackReason}, err
 		}
 	}
@@ -376,8 +377,9 @@ func (j *Job) verifyAbsences(report *pb.FileReport, v *Verification) error {
 	return nil
 }
 
-// checkChange keeps the pool from writing where the command's node could not even have looked.
-func (j *Job) checkChange(change *pb.FileFact) (fallbackReason string, err error) {
+// checkChange keeps the pool from writing where the command's node could not even have looked. It maintains replacedFiles, which maps
+// each directory among the earlier changes to the file or link, at or above its path, that the command has replaced with a directory.
+func (j *Job) checkChange(change *pb.FileFact, replacedFiles map[string]string) (fallbackReason string, err error) {
 	s := j.server
 	directory, name := userfilecache.SplitPath(change.Path)
 	isFile := change.Kind == pb.FileKind_FILE_KIND_REGULAR
@@ -387,6 +389,17 @@ func (j *Job) checkChange(change *pb.FileFact) (fallbackReason string, err error
 	}
 	if slices.ContainsFunc(j.config.HiddenPaths, func(hidden string) bool { return filetree.IsWithin(change.Path, hidden) }) {
 		return "", nil
+	}
+	// What is below a replaced file needs the permission to write that file.
+	replacedFile := replacedFiles[directory]
+	if replacedFile != "" {
+		directory, name = userfilecache.SplitPath(replacedFile)
+	}
+	if change.Kind == pb.FileKind_FILE_KIND_DIRECTORY {
+		if kind := s.observeNode(s.findNode(change.Path), j.startTime).Kind; kind == pb.FileKind_FILE_KIND_REGULAR || kind == pb.FileKind_FILE_KIND_LINK {
+			replacedFile = change.Path
+		}
+		replacedFiles[change.Path] = replacedFile
 	}
 	if resolved := s.findNode(directory); !s.canWrite(resolved, name, j.replacedOutputs[resolved.getChild(name)], j.startTime) && !j.isNewTemporaryPath(change.Path) {
 		return fmt.Sprintf("it wrote to %q, which is outside the directories that it may use on a node", change.Path), nil

@@ -206,20 +206,13 @@ func (a *SharedAction) ConfirmResult(ctx context.Context, session *fileview.Sess
 	return true
 }
 
-// maySetTimeZone reports whether the environment, the command line or a script may set TZ. With some values, a compiler looks up no time zone.
-func (a *SharedAction) maySetTimeZone(session *fileview.Session) bool {
-	const assignment = "TZ="
-	return keyvalue.HasKey(a.request.Env, "TZ") || strings.Contains(strings.Join(a.request.Argv, " "), assignment) ||
-		!a.files.Hints.IsRelocatable && session.HasReadText(assignment)
-}
-
 // AddResult caches a successful run in session, or adds to the reason of result why it cannot.
 func (a *SharedAction) AddResult(ctx context.Context, session *fileview.Session, outputs *Outputs, result *pb.CommandResult) {
 	if !a.request.Cache {
 		return
 	}
 	uncacheableReason := session.GetSideEffect()
-	if uncacheableReason == "" && a.maySetTimeZone(session) && session.HasReadText("__DATE__", "__TIME__", "__TIMESTAMP__") {
+	if uncacheableReason == "" && session.HasTimeZone() && session.HasReadText("__DATE__", "__TIME__", "__TIMESTAMP__") {
 		uncacheableReason = "TZ is set, and an input mentions a macro for the date or time"
 	}
 	if uncacheableReason == "" && !a.files.Hints.UsesFileTimes && session.HasDependencyPragma() {

@@ -45,6 +45,7 @@ func (t *supervisedTree) startWatcher(reply supervisor.Reply, workPath string, o
 	config := intercept.Config{WorkingDirectory: workPath, Handler: observer, ReleaseThread: w.releaseThread, Test: t.test, Identity: t.identity, LauncherTID: w.launcherTID}
 	config.UnifiesDevices = t.overlay != nil && t.overlay.UnifiesDevices
 	config.Layers, _ = observer.(intercept.LayerInspector)
+	config.TimeZones, _ = observer.(intercept.TimeZoneHandler)
 	if w.answersCalls = t.test != nil || config.UnifiesDevices; t.test != nil {
 		config.Statuses, _ = observer.(intercept.StatusTranslator)
 	}

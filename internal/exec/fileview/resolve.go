@@ -113,10 +113,7 @@ func (s *Session) usePath(tid int, name string, effect intercept.Effect) (*entry
 	if err := cmp.Or(s.checkMetadataUse(e, effect), s.checkReplacedOutput(e, effect)); err != nil {
 		return nil, err
 	}
-	if effect&intercept.Locks != 0 && e.fact != nil && !e.isNameReleased && !s.getActionOptions().GetHasNoFallback() {
-		e.isLocked = true
-		s.recordSideEffect("it used a lock of " + strconv.Quote(e.path))
-	}
+	s.trackLocks(e, effect)
 	e.parent.hasRelinkedChild = e.parent.hasRelinkedChild || effect&intercept.Relinks != 0 || effect&(intercept.Creates|intercept.Writes) != 0 && !e.exists()
 	if err := s.refreshDirectoryTimes(e, effect); err != nil {
 		return nil, err
@@ -258,6 +255,12 @@ func (s *Session) walkPath(tid int, current *entry, name, nextName string, follo
 			return nil, nil
 		}
 		s.tracer.followLink(child, target)
+		if hasSlash && strings.HasSuffix(target, deletedSuffix) && filetree.IsWithin(child.path, "/proc") {
+			if current, err = s.useRemovedPath(target); err != nil {
+				return nil, err
+			}
+			continue
+		}
 		if name = target; hasSlash {
 			name += "/" + rest
 		}
@@ -266,6 +269,19 @@ func (s *Session) walkPath(tid int, current *entry, name, nextName string, follo
 		}
 	}
 	return current, nil
+}
+
+// useRemovedPath returns the entry for target, the text of a link in /proc to a removed directory. The kernel follows ".." from there
+// to the former ancestors, whatever has replaced them, so no link among those is followed.
+func (s *Session) useRemovedPath(target string) (e *entry, err error) {
+	e = s.top
+	for component := range strings.SplitSeq(strings.TrimPrefix(target, "/"), "/") {
+		if e, err = s.useChild(e, component, "", ""); err != nil {
+			return nil, err
+		}
+	}
+	e.isRelinked = e.isRelinked || !e.exists()
+	return e, nil
 }
 
 // findEntry returns nil unless the command has looked up the clean path name, which has no link among its directories.
@@ -325,6 +341,8 @@ func (s *Session) useChild(parent *entry, name, remainingPath, nextName string) 
 	if !e.isUsed && (e.zone == zoneProvided || e.zone == zoneHost) {
 		e.isUsed, s.entries = true, append(s.entries, e)
 		if err := s.materializeEntry(e); err != nil {
+			// The client must verify the whole fact, since a stale one has no content.
+			e.isResolved = true
 			return nil, err
 		}
 	}

@@ -79,6 +79,7 @@ type Session struct {
 	// sideEffect describes the command's first action that neither its dependencies nor its outputs account for.
 	sideEffect  string
 	usedNetwork bool
+	timeZones   timeZones
 	// executionID is as in pb.TestQuery.
 	executionID uint64
 	// toolEnvironment is as in pb.TestAnswer.
@@ -87,6 +88,8 @@ type Session struct {
 	statuses *testStatuses
 	// renamedEntry is the source of a rename whose destination is the next path, or nil.
 	renamedEntry *entry
+	// aliasedEntries are the user's files that the command may have open under another name, or under none.
+	aliasedEntries map[*entry]bool
 	// separatedEntries have copies in layer, which end with the session.
 	separatedEntries []*entry
 	// touchedDirectories is as in pb.FileReport. ScanChanges sets it.
@@ -94,7 +97,8 @@ type Session struct {
 }
 
 func (s *Store) newSession(ctx context.Context) *Session {
-	session := &Session{store: s, startTime: time.Now(), directories: map[string]*entry{}, top: &entry{zone: zoneAncestor, isDirectory: true}}
+	session := &Session{store: s, startTime: time.Now(), directories: map[string]*entry{}, aliasedEntries: map[*entry]bool{},
+		top: &entry{zone: zoneAncestor, isDirectory: true}}
 	session.ctx, session.cancel = context.WithCancel(ctx)
 	session.top.parent = session.top
 	return session
@@ -276,7 +280,7 @@ func (s *Session) countCall() error {
 func (s *Session) observePath(tid int, name string, effect intercept.Effect) (*entry, error) {
 	// Reading the clock takes no system call. But a program that formats a date, as for __DATE__, __TIME__ or
 	// __TIMESTAMP__, first looks up the time zone.
-	if s.source != nil && (name == "/etc/localtime" || strings.Contains(name, "/zoneinfo/")) {
+	if s.source != nil && s.timeZones.isZoneFile(name) {
 		s.recordSideEffect("it looked up the time zone, and so may have written a date")
 	}
 	if s.tracer == nil {

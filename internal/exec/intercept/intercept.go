@@ -39,10 +39,18 @@ type Config struct {
 	UnifiesDevices bool
 	// Layers may be nil, and is used only with UnifiesDevices.
 	Layers LayerInspector
+	// TimeZones may be nil.
+	TimeZones TimeZoneHandler
 	// InterruptThread must request a ptrace stop of thread tid, at which the tracer calls UndoInterruption. It returns false if the agent does not trace tid.
 	InterruptThread func(tid int) bool
 	// LauncherTID is the thread that has installed the filter. Its calls are not those of the command.
 	LauncherTID int
+}
+
+// TimeZoneHandler learns the time zones of a command's programs.
+type TimeZoneHandler interface {
+	// HandleTimeZone receives the value of TZ in the environment of an execve, if that has one.
+	HandleTimeZone(value string)
 }
 
 // Identity holds the ids that a command has, and that the kernel shows it as the owner of every file.

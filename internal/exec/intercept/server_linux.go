@@ -101,6 +101,7 @@ func (s *Server) reportCall(c call) error {
 	if s.firstProcess.pid == 0 && c.number == unix.SYS_EXECVE {
 		s.firstProcess.pid = c.tid
 	}
+	s.reportTimeZone(&c)
 	switch description := callTable[c.number]; description.kind {
 	case kindSocket:
 		if s.config.Test != nil {
