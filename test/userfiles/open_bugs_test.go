@@ -11,14 +11,6 @@ import (
 	"allstop/test/harness/knownbug"
 )
 
-func TestEdgeSeesTheStickyBitOfADirectory(t *testing.T) {
-	t.Parallel()
-	p := newProject(t, startCluster(t), "alice", files{"src/shared/input": ""})
-	runOnHost(t, p.directory, "chmod 1755 src/shared")
-	o := p.runScript("stat --format=%a SRC/shared")
-	knownbug.ExpectFailure(t, "edge-drops-special-mode-bits", true, o.FallbackReason != "" || o.output == "1755\n")
-}
-
 func TestListingUnderATracerOfTheEdgeShowsTheInodeNumbersOfStat(t *testing.T) {
 	t.Parallel()
 	harness.SkipWithoutPrograms(t, "cc", "strace")
@@ -27,13 +19,4 @@ func TestListingUnderATracerOfTheEdgeShowsTheInodeNumbersOfStat(t *testing.T) {
 	o := p.runScript("strace -o /dev/null SRC/entries SRC/tree")
 	require.Contains(t, o.output, "3 3\n", o.FallbackReason)
 	knownbug.ExpectFailure(t, "remote-edge-lists-other-inodes", "3 3\n", o.output)
-}
-
-func TestEdgeClearsTheStickyBitOfADirectory(t *testing.T) {
-	t.Parallel()
-	p := newProject(t, startCluster(t), "alice", files{"src/shared/input": ""})
-	runOnHost(t, p.directory, "chmod 1755 src/shared")
-	o := p.runScript("chmod -t SRC/shared")
-	require.True(t, o.exitCode == 0 || o.FallbackReason != "", o.output)
-	knownbug.ExpectFailure(t, "edge-drops-special-mode-bits", true, o.FallbackReason != "" || len(o.Changes) > 0)
 }

@@ -236,6 +236,8 @@ type FileFact struct {
 	HasAttributes bool `protobuf:"varint,17,opt,name=has_attributes,json=hasAttributes" json:"has_attributes,omitempty"`
 	// It is a regular file with the setuid, setgid or sticky bit, which a node shows only to a test.
 	HasSpecialMode bool `protobuf:"varint,20,opt,name=has_special_mode,json=hasSpecialMode" json:"has_special_mode,omitempty"`
+	// The setuid, setgid and sticky bits of a directory, as in st_mode. A change has none.
+	DirectoryModeBits uint32 `protobuf:"varint,21,opt,name=directory_mode_bits,json=directoryModeBits" json:"directory_mode_bits,omitempty"`
 	// For a change of a test: the path of the client's file that it has changed or renamed, or else the inode number that it has seen.
 	OriginalPath  string `protobuf:"bytes,18,opt,name=original_path,json=originalPath" json:"original_path,omitempty"`
 	Inode         uint64 `protobuf:"varint,19,opt,name=inode" json:"inode,omitempty"`
@@ -390,6 +392,13 @@ func (x *FileFact) GetHasSpecialMode() bool {
 		return x.HasSpecialMode
 	}
 	return false
+}
+
+func (x *FileFact) GetDirectoryModeBits() uint32 {
+	if x != nil {
+		return x.DirectoryModeBits
+	}
+	return 0
 }
 
 func (x *FileFact) GetOriginalPath() string {
@@ -1993,7 +2002,7 @@ var File_allstop_v1_user_files_proto protoreflect.FileDescriptor
 const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/user_files.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\x82\x05\n" +
+	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\xb2\x05\n" +
 	"\bFileFact\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12(\n" +
@@ -2013,7 +2022,8 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\ttime_rank\x18\x0f \x01(\rR\btimeRank\x12,\n" +
 	"\x12is_write_protected\x18\x10 \x01(\bR\x10isWriteProtected\x12%\n" +
 	"\x0ehas_attributes\x18\x11 \x01(\bR\rhasAttributes\x12(\n" +
-	"\x10has_special_mode\x18\x14 \x01(\bR\x0ehasSpecialMode\x12#\n" +
+	"\x10has_special_mode\x18\x14 \x01(\bR\x0ehasSpecialMode\x12.\n" +
+	"\x13directory_mode_bits\x18\x15 \x01(\rR\x11directoryModeBits\x12#\n" +
 	"\roriginal_path\x18\x12 \x01(\tR\foriginalPath\x12\x14\n" +
 	"\x05inode\x18\x13 \x01(\x04R\x05inode\"N\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +

@@ -50,6 +50,13 @@ func (m *FileFact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DirectoryModeBits != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryModeBits))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.HasSpecialMode {
 		i--
 		if m.HasSpecialMode {
@@ -1803,6 +1810,9 @@ func (m *FileFact) SizeVT() (n int) {
 	if m.HasSpecialMode {
 		n += 3
 	}
+	if m.DirectoryModeBits != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DirectoryModeBits))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2909,6 +2919,25 @@ func (m *FileFact) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasSpecialMode = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryModeBits", wireType)
+			}
+			m.DirectoryModeBits = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryModeBits |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -35,6 +35,7 @@ func (m *FileFact) CloneVT() *FileFact {
 	r.IsWriteProtected = m.IsWriteProtected
 	r.HasAttributes = m.HasAttributes
 	r.HasSpecialMode = m.HasSpecialMode
+	r.DirectoryModeBits = m.DirectoryModeBits
 	r.OriginalPath = m.OriginalPath
 	r.Inode = m.Inode
 	if rhs := m.Proof; rhs != nil {
@@ -185,6 +186,9 @@ func (this *FileFact) EqualVT(that *FileFact) bool {
 		return false
 	}
 	if this.HasSpecialMode != that.HasSpecialMode {
+		return false
+	}
+	if this.DirectoryModeBits != that.DirectoryModeBits {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

@@ -195,7 +195,8 @@ func (s *Server) observeLocked(node *pathNode, parentAccess *directoryAccess, no
 // isSameFact ignores the time of a link or directory. A command would otherwise run again whenever another one writes beside it.
 func isSameFact(a, b *pb.FileFact) bool {
 	return a != nil && a.Kind == b.Kind && a.Permissions == b.Permissions && a.Size == b.Size && a.IsWriteProtected == b.IsWriteProtected && a.HasAttributes == b.HasAttributes &&
-		a.HasSpecialMode == b.HasSpecialMode && (a.ModifiedNs == b.ModifiedNs || a.Kind != pb.FileKind_FILE_KIND_REGULAR) && a.Text == b.Text && bytes.Equal(a.Proof, b.Proof)
+		a.HasSpecialMode == b.HasSpecialMode && a.DirectoryModeBits == b.DirectoryModeBits &&
+		(a.ModifiedNs == b.ModifiedNs || a.Kind != pb.FileKind_FILE_KIND_REGULAR) && a.Text == b.Text && bytes.Equal(a.Proof, b.Proof)
 }
 
 // replaceFact keeps the id of an equal fact, unless fact brings its content. It needs the lock of node.
@@ -297,6 +298,7 @@ func (s *Server) describeFile(node *pathNode, parentAccess *directoryAccess) *pb
 	case pb.FileKind_FILE_KIND_DIRECTORY:
 		// A node shows the owner's permissions as complete, so it would miss a chmod that adds one.
 		fact.IsWriteProtected = isWriteProtected(node.path, true) || stamp.Mode&0o700 != 0o700
+		fact.DirectoryModeBits = stamp.Mode & 0o7000
 		if node.outputCount.Load() == 0 && (parentAccess.isRevealed || parentAccess.isPublic || s.policy.isRevealed(node.path)) {
 			fact.ModifiedNs = stamp.ModifiedNs
 		}

@@ -161,8 +161,12 @@ func resolveDirectory(directory string) string {
 func (s *Server) AddPendingOutputs(verification *Verification) {
 	for _, change := range verification.Changes {
 		node, fact := s.findNode(change.Path), change.CloneVT()
-		if fact.Kind == pb.FileKind_FILE_KIND_REGULAR {
+		switch fact.Kind {
+		case pb.FileKind_FILE_KIND_REGULAR:
 			fact.ModifiedNs = cmp.Or(fact.ModifiedNs, verification.Time.UnixNano())
+		case pb.FileKind_FILE_KIND_DIRECTORY:
+			now := readClock()
+			fact.DirectoryModeBits = userfilecache.PredictDirectoryModeBits(s.observeNode(node, now), s.observeNode(node.parent, now).DirectoryModeBits)
 		}
 		if fact.Content != nil {
 			hasher := userfilecache.NewHasher()

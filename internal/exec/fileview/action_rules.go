@@ -25,8 +25,11 @@ func (s *Session) getActionOptions() *pb.ActionOptions {
 	return s.userFiles.Hints.ActionOptions
 }
 
-// getDirectoryMode returns the mode of the directory at diskPath in the layer. A fact has no sticky bit, without which programs distrust /tmp.
+// getDirectoryMode returns the mode of the directory at diskPath in the layer. Every command sees the sticky bit of /tmp, which programs distrust without it.
 func (s *Session) getDirectoryMode(diskPath string, fact *pb.FileFact) fs.FileMode {
+	if s.userFiles.ShowsDirectoryModes() {
+		return getPermissions(fact) | convertModeBits(fact.DirectoryModeBits)
+	}
 	if s.tree == nil && fact.Permissions == 0o777 && slices.Contains(temporaryDirectories, strings.TrimPrefix(diskPath, s.layer.top.diskPath)) {
 		return fs.ModePerm | fs.ModeSticky
 	}

@@ -60,6 +60,8 @@ type layerNode struct {
 	fact     *pb.FileFact
 	file     *cachedFile
 	children map[string]*layerNode
+	// directoryMode is 0 unless the node shows the fact of a directory. It depends on the kind of command.
+	directoryMode os.FileMode
 	// keptCopySize is 0 unless diskPath is a copy of file that outlasts its session.
 	keptCopySize int64
 }
@@ -215,7 +217,8 @@ func (s *Session) updateNode(parent *layerNode, name string, fact *pb.FileFact) 
 	switch node = parent.children[name]; {
 	case fact == nil:
 		return nil, s.removeNode(parent, name)
-	case node != nil && describesSameFile(node.fact, fact) && (node.file == nil || s.store.isIntact(node.file, node.diskPath)):
+	case node != nil && describesSameFile(node.fact, fact) && (node.file == nil || s.store.isIntact(node.file, node.diskPath)) &&
+		(fact.Kind != pb.FileKind_FILE_KIND_DIRECTORY || node.directoryMode == s.getDirectoryMode(node.diskPath, fact)):
 		return node, nil
 	case node == nil || node.kind != pb.FileKind_FILE_KIND_DIRECTORY || fact.Kind != node.kind:
 		if node != nil && node.file != nil {
@@ -231,7 +234,8 @@ func (s *Session) updateNode(parent *layerNode, name string, fact *pb.FileFact) 
 	}
 	switch fact.Kind {
 	case pb.FileKind_FILE_KIND_DIRECTORY:
-		err = errors.Join(os.Chmod(node.diskPath, s.getDirectoryMode(node.diskPath, fact)), s.store.setOwner(node.diskPath),
+		node.fact, node.directoryMode = nil, s.getDirectoryMode(node.diskPath, fact)
+		err = errors.Join(os.Chmod(node.diskPath, node.directoryMode), s.store.setOwner(node.diskPath),
 			filestamp.SetModificationTime(node.diskPath, cmp.Or(fact.ModifiedNs, time.Now().UnixNano())))
 	case pb.FileKind_FILE_KIND_LINK:
 		err = errors.Join(filestamp.SetModificationTime(node.diskPath, fact.ModifiedNs), s.store.setOwner(node.diskPath))

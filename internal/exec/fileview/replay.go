@@ -130,6 +130,9 @@ func (r *replay) hasState(fact *pb.FileFact, state string) bool {
 	}
 	var buffer [64]byte
 	actual := r.appendState(buffer[:0], fact)
+	if fact.GetKind() == pb.FileKind_FILE_KIND_DIRECTORY && state != directoryState {
+		actual = appendDirectoryMode(actual, fact)
+	}
 	if !isRegular(fact) {
 		return string(actual) == state
 	}

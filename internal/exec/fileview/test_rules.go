@@ -149,16 +149,25 @@ func (s *Session) CheckOutputs() error {
 	if s.getActionOptions() != nil {
 		return nil
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	unsentModes := fs.ModeSticky | fs.ModeSetuid | fs.ModeSetgid
 	if s.getTestOptions() != nil {
 		unsentModes |= fs.ModeNamedPipe | fs.ModeSocket
 	}
 	// ScanChanges reports the errors of the walk.
 	return filepath.Walk(s.getUpperLayer(), func(layerPath string, info fs.FileInfo, _ error) error {
-		switch name := strings.TrimPrefix(layerPath, s.getUpperLayer()); {
-		case info == nil || name == "" || info.IsDir() && slices.Contains(temporaryDirectories, name):
-		case info.IsDir() && info.Mode()&unsentModes == fs.ModeSetgid && s.hasSetgidLayer():
-		case info.Mode()&unsentModes != 0:
+		name := strings.TrimPrefix(layerPath, s.getUpperLayer())
+		if info == nil || name == "" || info.IsDir() && slices.Contains(temporaryDirectories, name) {
+			return nil
+		}
+		var expectedModes fs.FileMode
+		if info.IsDir() && s.userFiles.ShowsDirectoryModes() {
+			expectedModes = convertModeBits(s.predictModeBits(name))
+		}
+		switch {
+		case info.IsDir() && info.Mode()&unsentModes == expectedModes|fs.ModeSetgid && s.hasSetgidLayer():
+		case info.Mode()&unsentModes != expectedModes:
 			return fmt.Errorf("it leaves %q with the mode %v, which a node cannot send", name, info.Mode())
 		case s.getTestOptions() != nil && info.Mode().IsRegular() && filestamp.CountLinks(info) > 1:
 			return fmt.Errorf("it leaves the hard link %q, which a node cannot send", name)

@@ -26,6 +26,8 @@ type TraceOptions struct {
 	// ComparesTimes and ComparesPermissions add the modification times and the permissions of
 	// files to their states. The owner's execute permission is always compared.
 	ComparesTimes, ComparesPermissions bool
+	// ComparesDirectoryModes adds the mode of each directory that is in a root, at which a lookup has ended, or whose entries the command has changed.
+	ComparesDirectoryModes bool
 }
 
 // appendState appends the state of fact, which may be nil, without the content of a file.
@@ -45,6 +47,11 @@ func (o TraceOptions) appendState(state []byte, fact *pb.FileFact) []byte {
 		}
 	}
 	return state
+}
+
+// appendDirectoryMode extends the state of a directory, which matches any mode without that.
+func appendDirectoryMode(state []byte, fact *pb.FileFact) []byte {
+	return strconv.AppendUint(state, uint64(fact.Permissions|fact.DirectoryModeBits), 8)
 }
 
 func hashListing(listing []*pb.DirectoryEntry) string {
@@ -114,6 +121,8 @@ func (c *traceEncoder) encodeEntry(e *entry) uint32 {
 			state = []byte(nonDirectoryState)
 		case e == c.tracer.libraryCache && !e.isReadAsData:
 			state = []byte(libraryCacheState)
+		case c.ComparesDirectoryModes && e.fact.GetKind() == pb.FileKind_FILE_KIND_DIRECTORY && (e.isInRoot || e.isResolved || e.hasRelinkedChild):
+			state = appendDirectoryMode(state, e.fact)
 		case e.isFile():
 			state = append(state, e.layerNode.file.secret[:]...)
 		}
