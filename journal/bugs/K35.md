@@ -63,6 +63,6 @@ A storm that splits for `time` before 115 ms is an expected failure of K31, and 
 In `TestEvidenceOfFailures` with the signal freezer, a timed-out process was still alive when its build had ended. That was not reproduced. A node waits only a limited time for a killed process, which may explain it.
 In a new clone on two cores that other clusters shared, `TestStalledNodeJoinsTheStorm` and `TestStormWithoutAMarkerIsOneEpoch` failed, and the simulation exceeded Go's timeout of ten minutes.
 
-**Two full runs that overlapped,** at a load average of about 150, each failed one test. Neither is fixed.
+**Two full runs that overlapped,** at a load average of about 150, each failed one test.
 `TestSlowLinkCarriesAnUploadAndADownload` saw no notice about its download, which had succeeded. By reading, the notice needs a probe that is answered during the transfer, and probes wait behind it.
-With the race detector, the AddressSanitizer program of `TestStopsAndYieldsShortenNoTransfer` had not ended after two minutes of freezes by the signal freezer. That was not examined, so a hang is not ruled out.
+With the race detector, the AddressSanitizer program of `TestStopsAndYieldsShortenNoTransfer` had not ended after two minutes of freezes by the signal freezer. That was [a hang](leak-check-hangs-after-thaw.md), which is fixed.

@@ -14,4 +14,6 @@ Ids: K8. Tier 2. Status: partly fixed (the race of the signal freezer)
 
 `strace` failed once in that test with `PTRACE_SEIZE: Operation not permitted`, at a load average above 180. That is probably the same race, with a child that is new at the freeze.
 
+By reading, a freeze that ends before it is confirmed holds no thread with ptrace, so its thaw can still [discard the `SIGSTOP` of an attach](leak-check-hangs-after-thaw.md).
+
 **Cost** A daemon that a traced run leaves keeps the filter, and can neither attach a tracer nor gain privileges.

@@ -114,8 +114,9 @@ type signalFreezer struct {
 	signalledPIDs map[int]bool
 	// wokenTIDs has the threads that a signal of the freezer has woken. Those of signalled are added at the thaw.
 	wokenTIDs map[int]bool
-	// heldTIDs are the threads of signalled, once the freeze is confirmed.
-	heldTIDs []int
+	// heldTIDs are the threads of the processes of signalled that have several, once the freeze is confirmed.
+	// heldSoleTIDs are those of the others, parents first.
+	heldTIDs, heldSoleTIDs []int
 }
 
 // advanceFreeze returns true only if two consecutive listings are equal and show every thread as
@@ -180,13 +181,21 @@ func (f *signalFreezer) stopThreads(t *tracing.Tracer, threads []kernel.ThreadSt
 // holdSignalledThreads also stops the threads of f.signalled with ptrace, so that the SIGCONT of a
 // shell's fg does not continue a console command. None of threads may be running.
 func (f *signalFreezer) holdSignalledThreads(t *tracing.Tracer, threads []kernel.ThreadStatus) {
+	threadCounts := map[int]int{}
 	for _, thread := range threads {
-		if f.signalledPIDs[thread.PID] {
+		threadCounts[thread.PID]++
+	}
+	for _, thread := range threads {
+		switch {
+		case !f.signalledPIDs[thread.PID]:
+		case threadCounts[thread.PID] == 1:
+			f.heldSoleTIDs = append(f.heldSoleTIDs, thread.TID)
+		default:
 			f.heldTIDs = append(f.heldTIDs, thread.TID)
 		}
 	}
-	if len(f.heldTIDs) > 0 {
-		<-t.InterruptThreads(f.heldTIDs, nil)
+	if tids := slices.Concat(f.heldTIDs, f.heldSoleTIDs); len(tids) > 0 {
+		<-t.InterruptThreads(tids, nil)
 	}
 }
 
@@ -245,7 +254,7 @@ func (f *signalFreezer) thawProcesses(t *tracing.Tracer) error {
 	if len(f.wokenTIDs) > 0 {
 		t.PrepareThaw(slices.Collect(maps.Keys(f.wokenTIDs)))
 	}
-	// LeakSanitizer needs its process to be untraced from the moment that it runs again.
+	// LeakSanitizer needs all threads of its process to be untraced from the moment that one runs again.
 	if len(f.heldTIDs) > 0 {
 		<-t.DetachStoppedThreads(f.heldTIDs)
 	}
@@ -256,7 +265,11 @@ func (f *signalFreezer) thawProcesses(t *tracing.Tracer) error {
 		}
 		failure = errors.Join(failure, process.Release())
 	}
-	f.signalled, f.heldTIDs, f.batchDone = nil, nil, nil
+	// These run only after the last SIGCONT, which would discard a SIGSTOP that they send, as the PTRACE_ATTACH of LeakSanitizer's tracer does.
+	if len(f.heldSoleTIDs) > 0 {
+		<-t.DetachStoppedThreads(f.heldSoleTIDs)
+	}
+	f.signalled, f.heldTIDs, f.heldSoleTIDs, f.batchDone = nil, nil, nil, nil
 	clear(f.signalledPIDs)
 	clear(f.wokenTIDs)
 	return failure

@@ -122,10 +122,10 @@ int main(int count, char **arguments) {
 }
 `
 
-func compileProgram(t *testing.T, source string) (path string) {
+func compileProgram(t *testing.T, source string, flags ...string) (path string) {
 	harness.SkipWithoutPrograms(t, "cc")
 	path = filepath.Join(t.TempDir(), "program")
-	compiler := exec.Command("cc", "-x", "c", "-", "-pthread", "-o", path)
+	compiler := exec.Command("cc", append(flags, "-x", "c", "-", "-pthread", "-o", path)...)
 	compiler.Stdin = strings.NewReader(source)
 	output, err := compiler.CombinedOutput()
 	require.NoError(t, err, "%s", output)

@@ -255,9 +255,7 @@ func (t *Tracer) recordEvent(stop Stop) {
 	t.reportEventLocked(stop)
 	switch {
 	case !stop.Status.Stopped():
-		t.follower.ForgetThread(stop.TID)
-		delete(t.detachingTIDs, stop.TID)
-		delete(t.transferringTIDs, stop.TID)
+		t.forgetThreadLocked(stop.TID)
 	case stop.GetEvent() == unix.PTRACE_EVENT_EXIT:
 		if delete(t.detachingTIDs, stop.TID); t.isHoldingExits {
 			t.stops = append(t.stops, stop)
@@ -273,6 +271,13 @@ func (t *Tracer) recordEvent(stop Stop) {
 	default:
 		t.stops = append(t.stops, stop)
 	}
+}
+
+// forgetThreadLocked takes a thread that has exited or is being detached. That also releases a borrower that waits for it.
+func (t *Tracer) forgetThreadLocked(tid int) {
+	t.follower.ForgetThread(tid)
+	delete(t.detachingTIDs, tid)
+	delete(t.transferringTIDs, tid)
 }
 
 // reportEventLocked calls Watch.HandleEvent.
@@ -332,9 +337,7 @@ func (t *Tracer) endStopLocked(stop Stop) {
 	// /proc would otherwise show its state as "t" instead of "T".
 	case isGroupStop, t.watch == nil, t.detachingTIDs[stop.TID], t.transferringTIDs[stop.TID]:
 		request = unix.PTRACE_DETACH
-		t.follower.ForgetThread(stop.TID)
-		delete(t.detachingTIDs, stop.TID)
-		delete(t.transferringTIDs, stop.TID)
+		t.forgetThreadLocked(stop.TID)
 	}
 	_ = CallPtrace(request, stop.TID, stop.getSignalToDeliver()) // This fails if the thread has been killed.
 }
@@ -410,8 +413,8 @@ func (t *Tracer) SetWatch(w *Watch) {
 	t.watch, t.transfers.skipsListings = w, w != nil && w.AnswersListings
 }
 
-// DetachStoppedThreads detaches tids even while the stops are held. They must
-// have received SIGSTOP, so that they stay in a group stop. A thread with a short transfer completes that first.
+// DetachStoppedThreads detaches tids in their order, even while the stops are held. They must have
+// received SIGSTOP, and stay in a group stop until SIGCONT. A thread with a short transfer completes that first.
 func (t *Tracer) DetachStoppedThreads(tids []int) (done <-chan struct{}) {
 	return t.SubmitOperation(func() {
 		t.mutex.Lock()
@@ -422,7 +425,7 @@ func (t *Tracer) DetachStoppedThreads(tids []int) (done <-chan struct{}) {
 			case t.transfers.isContinuing(tid), t.transfers.mayBeShort(tid) && t.InterruptTracedThread(tid):
 				t.transferringTIDs[tid] = true
 			case CallPtrace(unix.PTRACE_DETACH, tid, 0) == nil:
-				delete(t.transferringTIDs, tid)
+				t.forgetThreadLocked(tid)
 				t.stops = slices.DeleteFunc(t.stops, func(stop Stop) bool { return stop.TID == tid })
 			}
 		}
