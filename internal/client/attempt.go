@@ -65,6 +65,10 @@ func (a *attempt) runCall(ctx context.Context) error {
 			monitors.Go(func() { a.readReports(reports) })
 		}
 	}
+	if a.request.transfer != "" {
+		startSize := a.getTrafficSize()
+		monitors.Go(func() { a.announceProgress(callCtx, startSize) })
+	}
 	err = a.request.call(callCtx, connection)
 	cancel(nil)
 	monitors.Wait()
@@ -112,20 +116,34 @@ func (a *attempt) probeController(ctx context.Context) error {
 	return <-results
 }
 
+func (a *attempt) getTrafficSize() int64 {
+	return a.traffic.SentSize.Load() + a.traffic.ReceivedSize.Load()
+}
+
+// announceProgress does not depend on the controller's reports, which can wait behind a whole download on a slow link.
+func (a *attempt) announceProgress(ctx context.Context, startSize int64) {
+	timeouts := a.router.timeouts
+	for delay := timeouts.notice; wakeup.SleepFor(ctx, delay); {
+		delay = timeouts.probeInterval
+		if size := a.getTrafficSize() - startSize; size >= progressSize || a.wasHealthy.Load() {
+			delay = timeouts.noticeRepetition
+			a.router.announceWait(fmt.Sprintf("Waiting for %s: %.1f MiB so far.", a.request.transfer, float64(size)/(1<<20)))
+		}
+	}
+}
+
 // readReports abandons a call that makes no progress while the controller reports a problem, and a
 // transfer that makes none for the stall timeout.
 func (a *attempt) readReports(reports grpc.ServerStreamingClient[pb.ControllerReport]) {
-	getSize := func() int64 { return a.traffic.SentSize.Load() + a.traffic.ReceivedSize.Load() }
 	timeouts, transfer := a.router.timeouts, a.request.transfer
-	startSize, lastTime := getSize(), time.Now()
-	lastSize, noticeTime := startSize, lastTime.Add(timeouts.notice)
+	lastSize, lastTime := a.getTrafficSize(), time.Now()
 	var stallDuration time.Duration
 	for {
 		report, err := reports.Recv()
 		if err != nil {
 			return
 		}
-		size, now := getSize(), time.Now()
+		size, now := a.getTrafficSize(), time.Now()
 		stallDuration += min(now.Sub(lastTime), timeouts.silence)
 		if size-lastSize >= progressSize {
 			stallDuration = 0
@@ -138,10 +156,6 @@ func (a *attempt) readReports(reports grpc.ServerStreamingClient[pb.ControllerRe
 			a.abandon(status.Errorf(codes.DeadlineExceeded, "%s made no progress for %s at the controller %s", transfer, timeouts.stall, a.route.address))
 		case report.Checked && report.NodeProblem == "":
 			a.wasHealthy.Store(true)
-			if transfer != "" && now.After(noticeTime) {
-				noticeTime = now.Add(timeouts.noticeRepetition)
-				a.router.announceWait(fmt.Sprintf("Waiting for %s: %.1f MiB so far.", transfer, float64(size-startSize)/(1<<20)))
-			}
 		}
 	}
 }

@@ -82,6 +82,17 @@ func TestTransferWithProgressIsNotInterrupted(t *testing.T) {
 	}
 }
 
+func TestTransferIsAnnouncedWithoutAHealthyReport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, client := newFakePool(map[string]controllerMode{})
+		pool.updateAfter(time.Millisecond, func() { pool.modes["a"] = modeWithoutNodes })
+		var notices []string
+		client.AnnounceWaits(func(text string) { notices = append(notices, text) })
+		require.NoError(t, client.callTransfer(t.Context(), "the download", newSlowCall(pool, new(int))))
+		require.Contains(t, notices, "Waiting for the download: 0.0 MiB so far.")
+	})
+}
+
 func TestStalledTransferHasADeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, client := newFakePool(nil)

@@ -64,5 +64,5 @@ In `TestEvidenceOfFailures` with the signal freezer, a timed-out process was sti
 In a new clone on two cores that other clusters shared, `TestStalledNodeJoinsTheStorm` and `TestStormWithoutAMarkerIsOneEpoch` failed, and the simulation exceeded Go's timeout of ten minutes.
 
 **Two full runs that overlapped,** at a load average of about 150, each failed one test.
-`TestSlowLinkCarriesAnUploadAndADownload` saw no notice about its download, which had succeeded. By reading, the notice needs a probe that is answered during the transfer, and probes wait behind it.
+`TestSlowLinkCarriesAnUploadAndADownload` saw no notice about its download, which had succeeded. That is [fixed](slow-download-has-no-notice.md).
 With the race detector, the AddressSanitizer program of `TestStopsAndYieldsShortenNoTransfer` had not ended after two minutes of freezes by the signal freezer. That was [a hang](leak-check-hangs-after-thaw.md), which is fixed.
