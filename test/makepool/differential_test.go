@@ -110,6 +110,9 @@ var buildEndings = map[string]func(p *project, client *exec.Cmd, build string) e
 	"SIGHUP": func(_ *project, client *exec.Cmd, _ string) error {
 		return syscall.Kill(-client.Process.Pid, syscall.SIGHUP)
 	},
+	"SIGTERM": func(_ *project, client *exec.Cmd, _ string) error {
+		return syscall.Kill(-client.Process.Pid, syscall.SIGTERM)
+	},
 	"SIGKILL": func(_ *project, client *exec.Cmd, _ string) error { return client.Process.Kill() },
 	"SIGKILL in a stop": func(p *project, client *exec.Cmd, build string) error {
 		p.cluster.PauseBuild(build)
