@@ -79,7 +79,7 @@ type filterScope int
 
 const (
 	// scopeTrace has only ptrace, scopeWrites also the calls that may need space on a file system,
-	// scopePaths all of callTable, scopeStatuses also the native fstat and advisory locks, and scopeTest also testChecks and all unknown calls.
+	// scopePaths all of callTable, scopeStatuses also the native fstat and isCheckedWithStatuses, and scopeTest also testChecks and all unknown calls.
 	scopeTrace filterScope = iota
 	scopeWrites
 	scopePaths
@@ -98,7 +98,7 @@ func buildFilter(action uint32, scope filterScope) []unix.SockFilter {
 			native, isKnown := translateCall(architecture, number)
 			switch _, isInTable := callTable[native]; {
 			case !isKnown:
-			case scope == scopeTest && testChecks[native] != nil, scope == scopeStatuses && isLockCall(native):
+			case scope == scopeTest && testChecks[native] != nil, scope == scopeStatuses && isCheckedWithStatuses(native):
 				cases = append(cases, filterCase{number, filterTestCall(native, report)})
 			case scope == scopeStatuses && native == unix.SYS_FSTAT && architecture == nativeArchitecture:
 				cases = append(cases, filterCase{number, []unix.SockFilter{report}})

@@ -35,7 +35,7 @@ type Config struct {
 	// Statuses, unless nil, needs Test and InterruptThread.
 	Statuses StatusTranslator
 	// UnifiesDevices must be set if the filter is that of InstallStatusFilter. The stat family then shows one device number for all
-	// files of the mount at the command's root, getdents shows their inode numbers, and advisory locks are reported. It needs InterruptThread.
+	// files of the mount at the command's root, getdents shows their inode numbers, and advisory locks and new namespaces are reported. It needs InterruptThread.
 	UnifiesDevices bool
 	// Layers may be nil, and is used only with UnifiesDevices.
 	Layers LayerInspector

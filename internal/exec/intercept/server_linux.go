@@ -93,7 +93,7 @@ func (s *Server) reportCall(c call) error {
 	if c.number == multiplexedSocketCall {
 		c = s.memory.unpackSocketCall(c)
 	}
-	if check := testChecks[c.number]; check != nil && (s.isTestCall(&c) || s.config.UnifiesDevices && isLockCall(c.number)) {
+	if check := testChecks[c.number]; check != nil && (s.isTestCall(&c) || s.config.UnifiesDevices && s.isCommandCall(&c) && isCheckedWithStatuses(c.number)) {
 		if err := check(s, &c); err != nil {
 			return err
 		}

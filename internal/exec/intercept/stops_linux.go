@@ -59,7 +59,7 @@ func (s *Server) isInterruptible(c call) bool {
 		c = memory.unpackSocketCall(c)
 	}
 	_, isInTable := callTable[c.number]
-	isReported := isInTable || s.config.Test != nil || s.answersStatusCall(&c) || s.config.UnifiesDevices && isLockCall(c.number)
+	isReported := isInTable || s.config.Test != nil || s.answersStatusCall(&c) || s.config.UnifiesDevices && isCheckedWithStatuses(c.number)
 	// The filter has not reported these calls.
 	if !c.isKnown || !isReported || c.number == unix.SYS_IOCTL || c.number == unix.SYS_SENDTO && c.arguments[4] == 0 {
 		return true

@@ -115,7 +115,15 @@ var (
 	waitingLockCommands   = []uint32{unix.F_SETLKW, unix.F_OFD_SETLKW, waitForCompatLock}
 )
 
-func isLockCall(number uint32) bool { return number == unix.SYS_FLOCK || number == unix.SYS_FCNTL }
+// isCheckedWithStatuses reports whether the entry of testChecks for number also applies with Config.UnifiesDevices.
+// These calls use advisory locks, or namespaces, in which a command has other privileges on a node than on its client.
+func isCheckedWithStatuses(number uint32) bool {
+	switch number {
+	case unix.SYS_FLOCK, unix.SYS_FCNTL, unix.SYS_CLONE, unix.SYS_CLONE3, unix.SYS_UNSHARE, unix.SYS_SETNS:
+		return true
+	}
+	return false
+}
 
 func reportLock(s *Server, c *call) error {
 	return s.reportPaths(c, describePaths(newDescriptor(Locks)))
