@@ -19,6 +19,14 @@ import (
 
 var actionSeed = flag.Uint64("seed", 1, "for the test of generated actions: the seed")
 
+// blockedSeconds identifies the sleep of the target blocked, also beside another run of this test on the host.
+var blockedSeconds = fmt.Sprint("100009.", os.Getpid())
+
+const (
+	scriptPrologue = "inputs=$PWD/inputs; output=$PWD/$1; exec >$output 2>/dev/null; mkdir $output.work; cd $output.work\n"
+	scriptEpilogue = "cd /; rm -rf $output.work\n"
+)
+
 // actionProbes run in a private directory. $inputs is a directory of declared inputs, and $declared a variable of --action_env.
 // They keep no copy of an input, because Bazel sends neither its time nor its true mode.
 var actionProbes = []string{
@@ -29,22 +37,33 @@ var actionProbes = []string{
 	`mkfifo fifo && { echo piped >fifo & cat fifo; }; rm fifo`, `echo 1 >linked && ln -f linked second && stat -c %h second`, `sh -c 'kill -TERM $$'`,
 }
 
-// writeGeneratedActions replaces the targets of w with actionCount genrules, of which some fail, and one called blocked.
+// namespaceProbes need privileges in a new namespace that a node does not grant, so an action with one must run on the client.
+var namespaceProbes = []string{
+	`mkdir -p mounted && unshare --map-root-user --mount sh -c 'mount --bind $0 mounted && id -u && ls mounted' $inputs; ls mounted`,
+	`unshare --map-root-user --pid --fork sh -c 'echo $$'`,
+	`unshare --map-root-user --uts --net --ipc sh -c 'hostname renamed && uname -n'; uname -n`,
+}
+
+// writeGeneratedActions replaces the targets of w with actionCount genrules, of which some fail, one more for each of namespaceProbes, and one called blocked.
 func (w workspace) writeGeneratedActions(random *rand.Rand, actionCount int) {
-	files := map[string]string{"BUILD": `genrule(name = "blocked", outs = ["blocked.txt"], cmd = "echo partial >$@; sleep 100009", tags = ["manual"])` + "\n"}
+	files := map[string]string{"BUILD": `genrule(name = "blocked", outs = ["blocked.txt"], cmd = "echo partial >$@; sleep ` + blockedSeconds + `", tags = ["manual"])` + "\n"}
 	for index := range 3 {
 		files[fmt.Sprint("inputs/", index)] = fmt.Sprintln("input", index)
 	}
 	for index := range actionCount {
-		script := fmt.Sprintf("inputs=$PWD/inputs; output=$PWD/$1; exec >$output 2>/dev/null; mkdir $output.work; cd $output.work\n%s", filescripts.Setup)
+		script := scriptPrologue + filescripts.Setup
 		// Each probe occurs at least once.
 		for _, probe := range []int{index % len(actionProbes), random.IntN(len(actionProbes)), random.IntN(len(actionProbes))} {
 			script += actionProbes[probe] + "\necho $?\n"
 		}
-		script += filescripts.Generate(random, 6) + "cd /; rm -rf $output.work\n" + []string{"", "", "", "", "exit 3"}[random.IntN(5)]
+		script += filescripts.Generate(random, 6) + scriptEpilogue + []string{"", "", "", "", "exit 3"}[random.IntN(5)]
 		files[fmt.Sprintf("script%d.sh", index)] = script
 		files["BUILD"] += fmt.Sprintf(`genrule(name = "action%d", srcs = glob(["inputs/*"]) + ["script%[1]d.sh"], outs = ["output%[1]d"], cmd = "sh script%[1]d.sh $@", exec_properties = %s)`+"\n",
 			index, []string{"{}", `{"os": "linux"}`}[random.IntN(2)])
+	}
+	for index, probe := range namespaceProbes {
+		files[fmt.Sprintf("namespace%d.sh", index)] = scriptPrologue + probe + "\necho $?\n" + actionProbes[random.IntN(len(actionProbes))] + "\n" + scriptEpilogue
+		files["BUILD"] += fmt.Sprintf(`genrule(name = "namespace%d", srcs = glob(["inputs/*"]) + ["namespace%[1]d.sh"], outs = ["output_namespace%[1]d"], cmd = "sh namespace%[1]d.sh $@")`+"\n", index)
 	}
 	require.NoError(w.t, os.Mkdir(filepath.Join(w.directory, "inputs"), 0o755))
 	for name, content := range files {
@@ -54,20 +73,30 @@ func (w workspace) writeGeneratedActions(random *rand.Rand, actionCount int) {
 
 func TestGeneratedActionsEqualThoseOfLocalBazel(t *testing.T) {
 	t.Parallel()
-	harness.SkipWithoutPrograms(t, "bazel-7", "flock", "gzip")
+	harness.SkipWithoutPrograms(t, "bazel-7", "flock", "gzip", "unshare")
 	random, w := rand.New(rand.NewPCG(*actionSeed, 0)), createWorkspace(t, harness.BorrowCluster(t))
 	w.writeGeneratedActions(random, len(actionProbes)+7)
-	endSignal := []syscall.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP}[random.IntN(3)]
+	endSignals := []syscall.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP}
+	random.Shuffle(len(endSignals), func(i, j int) { endSignals[i], endSignals[j] = endSignals[j], endSignals[i] })
 	flags := []string{"build", "--keep_going", "--incompatible_strict_action_env", "--action_env=declared=value", "--color=no"}
-	// runBuilds returns the exit code of a build that a signal ends, and the exit code, outputs and stderr of the next.
-	runBuilds := func(newCommand func(targets ...string) *exec.Cmd) (outcome map[string]any, stderr string) {
+	// runBuilds returns the exit codes of the builds that endSignals end, and the exit code, outputs and stderr of the next.
+	runBuilds := func(isLocal bool, newCommand func(targets ...string) *exec.Cmd) (outcome map[string]any, stderr string) {
 		w.runLocally("clean").RequireSuccess(t)
-		interrupted := startCommand(t, newCommand("//:blocked", "//:action0", "//:action1"))
-		e2e.WaitForProcess(t, "sleep", "100009")
-		harness.SignalProcess(t, interrupted.Process, endSignal)
-		require.Error(t, interrupted.Wait())
+		outcome = map[string]any{}
+		for index, endSignal := range endSignals {
+			interrupted := startCommand(t, newCommand("//:blocked", fmt.Sprint("//:action", 2*index), fmt.Sprint("//:action", 2*index+1)))
+			blockedPID := e2e.WaitForProcess(t, "sleep", blockedSeconds)
+			harness.SignalProcess(t, interrupted.Process, endSignal)
+			require.Error(t, interrupted.Wait())
+			if endSignal == syscall.SIGHUP && isLocal {
+				// Bazel's client dies of that signal, and its server goes on waiting for the action.
+				_ = syscall.Kill(blockedPID, syscall.SIGKILL) // The server may have noticed.
+			}
+			harness.WaitUntil(t, "the interrupted action has exited", func() bool { return len(e2e.ListProcesses("sleep", blockedSeconds)) == 0 })
+			outcome["exit code after the signal "+endSignal.String()] = getShellExitCode(interrupted.ProcessState)
+		}
 		result := harness.RunCommand(t, newCommand("//:all"))
-		outcome = map[string]any{"first exit code": interrupted.ProcessState.ExitCode(), "second exit code": result.ExitCode}
+		outcome["last exit code"] = result.ExitCode
 		paths, err := filepath.Glob(filepath.Join(w.directory, "bazel-bin", "output*[0-9]"))
 		require.NoError(t, err)
 		for _, path := range paths {
@@ -82,13 +111,21 @@ func TestGeneratedActionsEqualThoseOfLocalBazel(t *testing.T) {
 		command.Dir = w.directory
 		return command
 	}
-	expected, log := runBuilds(func(targets ...string) *exec.Cmd {
+	expected, log := runBuilds(true, func(targets ...string) *exec.Cmd {
 		return withUserSettings(exec.CommandContext(harness.NewContext(t), w.program, append(append(flags, "--spawn_strategy=local"), targets...)...))
 	})
-	require.Greater(t, len(expected), len(actionProbes)/2, log)
-	actual, log := runBuilds(func(targets ...string) *exec.Cmd { return withUserSettings(w.newCommand(append(flags, targets...)...)) })
+	require.Greater(t, len(expected), len(endSignals)+len(actionProbes)/2, log)
+	actual, log := runBuilds(false, func(targets ...string) *exec.Cmd { return withUserSettings(w.newCommand(append(flags, targets...)...)) })
 	require.Equal(t, expected, actual, log)
-	require.NotContains(t, log, "it runs on this machine")
+	require.NotRegexp(t, `//:action\d+ Genrule: it runs on this machine`, log)
+}
+
+// getShellExitCode returns the value of $? for a process that has exited or been killed.
+func getShellExitCode(state *os.ProcessState) int {
+	if status := state.Sys().(syscall.WaitStatus); status.Signaled() {
+		return 128 + int(status.Signal())
+	}
+	return state.ExitCode()
 }
 
 func TestBuildSucceedsIfBazelsRetryOfATestPasses(t *testing.T) {
