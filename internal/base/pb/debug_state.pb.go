@@ -212,9 +212,11 @@ type DebugSession struct {
 	Role   string `protobuf:"bytes,6,opt,name=role" json:"role,omitempty"`
 	Serial string `protobuf:"bytes,7,opt,name=serial" json:"serial,omitempty"`
 	// An identity.GroupSet.
-	Groups        string `protobuf:"bytes,70,opt,name=groups" json:"groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Groups string `protobuf:"bytes,70,opt,name=groups" json:"groups,omitempty"`
+	// The logpoints that the session has edited or removed, oldest first. Their last messages may still be on the nodes.
+	RemovedLogpointIds []uint32 `protobuf:"varint,8,rep,packed,name=removed_logpoint_ids,json=removedLogpointIds" json:"removed_logpoint_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DebugSession) Reset() {
@@ -301,6 +303,13 @@ func (x *DebugSession) GetGroups() string {
 		return x.Groups
 	}
 	return ""
+}
+
+func (x *DebugSession) GetRemovedLogpointIds() []uint32 {
+	if x != nil {
+		return x.RemovedLogpointIds
+	}
+	return nil
 }
 
 // EpochState may lag behind the nodes, whose answers to a probe complete it.
@@ -635,7 +644,7 @@ const file_allstop_v1_debug_state_proto_rawDesc = "" +
 	"\x0eDebugStateCopy\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
-	"\x05state\x18\x03 \x01(\v2\x16.allstop.v1.DebugStateR\x05state\"\xfc\x01\n" +
+	"\x05state\x18\x03 \x01(\v2\x16.allstop.v1.DebugStateR\x05state\"\xae\x02\n" +
 	"\fDebugSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x128\n" +
@@ -644,7 +653,8 @@ const file_allstop_v1_debug_state_proto_rawDesc = "" +
 	"\rstop_on_entry\x18\x05 \x01(\bR\vstopOnEntry\x12\x12\n" +
 	"\x04role\x18\x06 \x01(\tR\x04role\x12\x16\n" +
 	"\x06serial\x18\a \x01(\tR\x06serial\x12\x16\n" +
-	"\x06groups\x18F \x01(\tR\x06groups\"\xd4\x03\n" +
+	"\x06groups\x18F \x01(\tR\x06groups\x120\n" +
+	"\x14removed_logpoint_ids\x18\b \x03(\rR\x12removedLogpointIds\"\xd4\x03\n" +
 	"\n" +
 	"EpochState\x12\x18\n" +
 	"\astarted\x18\x01 \x01(\bR\astarted\x12\x17\n" +

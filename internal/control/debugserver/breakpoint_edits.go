@@ -10,6 +10,24 @@ import (
 // maxEarlierFormCount bounds the edits of one breakpoint that an unpublished hit or an unanswered pass survives.
 const maxEarlierFormCount = 256
 
+// maxRemovedLogpointCount bounds pb.DebugSession.RemovedLogpointIds. One request has no more logpoints, since each takes at least 8 bytes.
+const maxRemovedLogpointCount = limits.BreakpointSetSize / 8
+
+// listRemovedLogpoints returns the RemovedLogpointIds of the session previous once assigned has replaced its breakpoints.
+func listRemovedLogpoints(previous *pb.DebugSession, assigned []*pb.Breakpoint) []uint32 {
+	assignedIDs := map[uint32]bool{}
+	for _, breakpoint := range assigned {
+		assignedIDs[breakpoint.Id] = true
+	}
+	removedIDs := slices.Clone(previous.RemovedLogpointIds)
+	for _, breakpoint := range previous.Breakpoints {
+		if breakpoint.LogMessage != "" && !assignedIDs[breakpoint.Id] {
+			removedIDs = append(removedIDs, breakpoint.Id)
+		}
+	}
+	return removedIDs[max(len(removedIDs)-maxRemovedLogpointCount, 0):]
+}
+
 // linkEarlierForms sets EarlierForms in each breakpoint of assigned. A new breakpoint is an edit of one that the same request
 // removes from its location. Several at one location are paired in order, and the last new one also takes the surplus.
 func linkEarlierForms(assigned, previous []*pb.Breakpoint) {

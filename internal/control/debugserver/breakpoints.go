@@ -47,10 +47,11 @@ func (s *Server) SetBreakpoints(ctx context.Context, user string, request *pb.Se
 		if err != nil {
 			return err
 		}
+		assigned := s.assignBreakpointIDs(request.Breakpoints, session.saved.Breakpoints)
 		session.saved = &pb.DebugSession{
 			Id: request.Session, User: user, Role: session.saved.Role, Serial: session.saved.Serial, Groups: session.saved.Groups,
 			StopOnFailure: request.StopOnFailure, StopOnEntry: request.StopOnEntry,
-			Breakpoints: s.assignBreakpointIDs(request.Breakpoints, session.saved.Breakpoints),
+			Breakpoints: assigned, RemovedLogpointIds: listRemovedLogpoints(session.saved, assigned),
 		}
 		for _, breakpoint := range session.saved.Breakpoints {
 			breakpoint.IsOfOtherUser = user != s.config.Record.Owner
@@ -132,9 +133,7 @@ func (s *Server) indexBreakpoints() {
 	for _, session := range s.sessions {
 		for _, breakpoint := range session.saved.Breakpoints {
 			for _, form := range breakpoint.EarlierForms {
-				if activateForm(form.Id, form.HitCondition); form.IsLogpoint {
-					session.logpointIDs[form.Id] = true
-				}
+				activateForm(form.Id, form.HitCondition)
 			}
 			if activateForm(breakpoint.Id, breakpoint.HitCondition); breakpoint.LogMessage != "" {
 				session.logpointIDs[breakpoint.Id] = true

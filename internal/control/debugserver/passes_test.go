@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/base/pb"
-	"allstop/test/harness/knownbug"
 )
 
 // The predecessor has answered passes 1 and 3 in shard 0. Its answer to pass 2, in shard 1, was lost.
@@ -64,9 +63,9 @@ func TestLateMessageOfAnEditedLogpointSurvivesAFailover(t *testing.T) {
 }
 
 func TestLateMessageOfARemovedLogpointSurvivesAFailover(t *testing.T) {
-	var events []string
-	runTest(t, nil, func(_ *testing.T, h *harness) { events = listLateMessages(h) })
-	knownbug.ExpectFailure(t, "edited-logpoint-loses-messages", []string{"logpoint x, lines to 1"}, events)
+	runTest(t, nil, func(t *testing.T, h *harness) {
+		require.Equal(t, []string{"logpoint x, lines to 1"}, listLateMessages(h))
+	})
 }
 
 // countPasses sends a request for each ordinal from shard 1, and returns the number of hits.

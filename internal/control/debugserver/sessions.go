@@ -149,6 +149,9 @@ func (s *Server) createSession(user, id string) (*session, error) {
 func (s *Server) addSession(saved *pb.DebugSession) *session {
 	timeouts := presence.Timeouts{Exit: presence.ReconnectionTimeout, Silence: cmp.Or(s.config.MaxClientSilence, presence.DefaultSilenceTimeout)}
 	added := &session{saved: saved, logpointIDs: map[uint32]bool{}, presence: presence.NewTracker(timeouts, time.Now())}
+	for _, id := range saved.RemovedLogpointIds {
+		added.logpointIDs[id] = true
+	}
 	s.sessions[saved.Id] = added
 	return added
 }
