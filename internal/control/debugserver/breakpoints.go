@@ -34,6 +34,12 @@ type activeBreakpoint struct {
 	problems []string
 }
 
+// sessionEdit is a session's settings, with the first version of the debug state that holds them.
+type sessionEdit struct {
+	*pb.DebugSession
+	version uint64
+}
+
 // SetBreakpoints replaces the session's breakpoints. An unchanged one keeps its id and pass count.
 // It returns once they are saved, and each node has either confirmed them or been named in a notice.
 func (s *Server) SetBreakpoints(ctx context.Context, user string, request *pb.SetBreakpointsRequest) (*pb.SetBreakpointsResponse, error) {
@@ -41,32 +47,42 @@ func (s *Server) SetBreakpoints(ctx context.Context, user string, request *pb.Se
 		return nil, err
 	}
 	response := &pb.SetBreakpointsResponse{}
-	var version uint64
-	if err := s.runAfterTakeover(ctx, func() error {
-		session, err := s.findSession(user, request.Session)
-		if err != nil {
+	var editor *session
+	var edit sessionEdit
+	if err := s.runAfterTakeover(ctx, func() (err error) {
+		if editor, err = s.findSession(user, request.Session); err != nil {
 			return err
 		}
-		assigned := s.assignBreakpointIDs(request.Breakpoints, session.saved.Breakpoints)
-		session.saved = &pb.DebugSession{
-			Id: request.Session, User: user, Role: session.saved.Role, Serial: session.saved.Serial, Groups: session.saved.Groups,
-			StopOnFailure: request.StopOnFailure, StopOnEntry: request.StopOnEntry,
-			Breakpoints: assigned, RemovedLogpointIds: listRemovedLogpoints(session.saved, assigned),
-		}
-		for _, breakpoint := range session.saved.Breakpoints {
+		previous := editor.saved
+		assigned := s.assignBreakpointIDs(request.Breakpoints, previous.Breakpoints)
+		for _, breakpoint := range assigned {
 			breakpoint.IsOfOtherUser = user != s.config.Record.Owner
 			response.Ids = append(response.Ids, breakpoint.Id)
 		}
-		s.applyBreakpoints()
-		version = s.requestSave()
+		editor.saved = &pb.DebugSession{
+			Id: request.Session, User: user, Role: previous.Role, Serial: previous.Serial, Groups: previous.Groups,
+			StopOnFailure: request.StopOnFailure, StopOnEntry: request.StopOnEntry,
+			Breakpoints: assigned, RemovedLogpointIds: listRemovedLogpoints(previous, assigned),
+		}
+		edit = sessionEdit{editor.saved, s.requestSave()}
 		return nil
 	}); err != nil {
 		return nil, err
 	}
-	// The notice reports a timeout, and the next wait any other error.
+	// No node learns an id before it is saved. A successor would assign it again, and its hits and messages would go to that other breakpoint.
+	if err := s.runAfterSave(ctx, edit.version, func() error {
+		if edit.version > editor.applied.version {
+			editor.applied = edit
+			s.applyBreakpoints()
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	// The notice reports a timeout, and the last event any other error.
 	_ = s.loop.WaitUntil(ctx, eventloop.Condition{IsMet: func() bool { return s.hasEnded() || s.AreBreakpointsApplied() }, Timeout: breakpointTimeout})
 	s.loop.PostEvent(eventloop.Control, s.AnnounceMissingBreakpoints)
-	return response, s.runAfterSave(ctx, version, doNothing)
+	return response, s.runAfterSave(ctx, edit.version, doNothing)
 }
 
 func validateBreakpoints(request *pb.SetBreakpointsRequest) error {
@@ -131,7 +147,7 @@ func (s *Server) indexBreakpoints() {
 		}
 	}
 	for _, session := range s.sessions {
-		for _, breakpoint := range session.saved.Breakpoints {
+		for _, breakpoint := range session.applied.Breakpoints {
 			for _, form := range breakpoint.EarlierForms {
 				activateForm(form.Id, form.HitCondition)
 			}
@@ -146,9 +162,9 @@ func (s *Server) mergeBreakpoints() *pb.BreakpointSet {
 	merged := &pb.BreakpointSet{}
 	for id, session := range s.sessions {
 		merged.Attached = merged.Attached || id != s.options.GetDebugSession() || !s.options.GetNoDebug()
-		merged.StopOnFailure = merged.StopOnFailure || session.saved.StopOnFailure
-		merged.StopOnEntry = merged.StopOnEntry || session.saved.StopOnEntry
-		merged.Breakpoints = append(merged.Breakpoints, session.saved.Breakpoints...)
+		merged.StopOnFailure = merged.StopOnFailure || session.applied.StopOnFailure
+		merged.StopOnEntry = merged.StopOnEntry || session.applied.StopOnEntry
+		merged.Breakpoints = append(merged.Breakpoints, session.applied.Breakpoints...)
 	}
 	if s.output.isLogpointLimitReached() {
 		merged.Breakpoints = slices.DeleteFunc(merged.Breakpoints, func(b *pb.Breakpoint) bool { return b.LogMessage != "" })

@@ -121,3 +121,25 @@ func TestHugePassCountsTakeConstantTime(t *testing.T) {
 		require.Equal(t, 1, h.countPasses(ids[0], math.MaxUint64, 1<<39))
 	})
 }
+
+// The coordinator cannot save the edit of session a, and fails. Session b is the first to edit in the next term.
+func TestSuccessorAssignsNoBreakpointIDThatANodeHas(t *testing.T) {
+	runTest(t, nil, func(t *testing.T, h *harness) {
+		h.attachSession("ada", "a")
+		h.attachSession("ada", "b")
+		h.modifyState(func() { h.raftStalled = make(chan struct{}) })
+		_, err := h.setBreakpoints("a", &pb.Breakpoint{Function: "main", LogMessage: "of a"})
+		require.Error(t, err)
+		var idsOnNode []uint32
+		h.modifyState(func() {
+			for _, breakpoint := range h.nodes[0].breakpoints.GetBreakpoints() {
+				idsOnNode = append(idsOnNode, breakpoint.Id)
+			}
+			h.raftStalled = nil
+		})
+		h.startNextTerm()
+		ids, err := h.setBreakpoints("b", &pb.Breakpoint{Function: "main", LogMessage: "of b"})
+		require.NoError(t, err)
+		require.NotContains(t, idsOnNode, ids[0])
+	})
+}

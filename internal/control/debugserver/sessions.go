@@ -24,7 +24,9 @@ const maxSessionIDLength = 128
 // session is a debug session. It has a stream while its client is connected.
 type session struct {
 	// saved is replaced, never mutated.
-	saved    *pb.DebugSession
+	saved *pb.DebugSession
+	// applied has the breakpoints that the nodes get. It lags behind saved until a successor would find that.
+	applied  sessionEdit
 	stream   *eventStream
 	presence *presence.Tracker
 	// resumeNotice names the other user who has just ended the epoch. It is sent after the event for that end.
@@ -148,7 +150,7 @@ func (s *Server) createSession(user, id string) (*session, error) {
 
 func (s *Server) addSession(saved *pb.DebugSession) *session {
 	timeouts := presence.Timeouts{Exit: presence.ReconnectionTimeout, Silence: cmp.Or(s.config.MaxClientSilence, presence.DefaultSilenceTimeout)}
-	added := &session{saved: saved, logpointIDs: map[uint32]bool{}, presence: presence.NewTracker(timeouts, time.Now())}
+	added := &session{saved: saved, applied: sessionEdit{DebugSession: saved}, logpointIDs: map[uint32]bool{}, presence: presence.NewTracker(timeouts, time.Now())}
 	for _, id := range saved.RemovedLogpointIds {
 		added.logpointIDs[id] = true
 	}
