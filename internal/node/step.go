@@ -90,12 +90,17 @@ func (t *thread) beginEntryStep(isFirstRun bool) {
 		return
 	case step != nil && (ids.Thread(step.Thread) == t.id && step.Id != t.stepID || b.stepper == t || isFirstRun && step.Id == t.image.EntryStepId):
 		t.stepID, b.stepper = step.Id, t
-	case isFirstRun && t.id == ids.MainThread && t.host.id == ids.MainShard && b.breakpoints.GetStopOnEntry():
+	case isFirstRun && t.isAtEntryOfBuild() && b.breakpoints.GetStopOnEntry():
 		t.stepID = entryStepID
 	default:
 		return
 	}
 	t.interpreter.SetStep(pb.StepKind_STEP_KIND_IN)
+}
+
+// isAtEntryOfBuild is for a thread without a logged position, which continue_as and a new attempt discard too.
+func (t *thread) isAtEntryOfBuild() bool {
+	return t.id == ids.MainThread && t.host.id == ids.MainShard && t.image.Attempt == 1 && t.image.ContinuationCount == 0
 }
 
 // passStepToChild turns a step into spawn_thread into a step to the child's first statement.
