@@ -19,6 +19,8 @@ type flowInstruction struct {
 	endsBlock bool
 	// predecessors omits the calls from which an exception leads here.
 	predecessors []uint64
+	// hasFallThrough is set if the instruction before this one is among predecessors, and is no NOP, as the padding before a label is.
+	hasFallThrough bool
 }
 
 // readControlFlow returns nil unless all code in ranges can be decoded.
@@ -26,7 +28,7 @@ func (m *module) readControlFlow(ranges [][2]uint64) *controlFlow {
 	flow, predecessors := &controlFlow{instructions: map[uint64]*flowInstruction{}}, map[uint64][]uint64{}
 	for _, bounds := range ranges {
 		offset, isLoaded := m.findCodeOffset(bounds[0])
-		for address := bounds[0]; address < bounds[1]; {
+		for address, hasFallThrough := bounds[0], false; address < bounds[1]; {
 			decoded, _, err := DecodeInstruction(m.content[offset+address-bounds[0]:])
 			if err != nil || !isLoaded {
 				return nil
@@ -42,7 +44,8 @@ func (m *module) readControlFlow(ranges [][2]uint64) *controlFlow {
 			}
 			flow.hasIndirectJump = flow.hasIndirectJump || !isDirect && decoded.Op == x86asm.JMP
 			endsBlock := isDirect || hasNoNext || slices.Contains([]x86asm.Op{x86asm.CALL, x86asm.SYSCALL, x86asm.INT}, decoded.Op)
-			flow.instructions[address], address = &flowInstruction{operation: decoded.Op, endsBlock: endsBlock}, end
+			flow.instructions[address], address = &flowInstruction{operation: decoded.Op, endsBlock: endsBlock, hasFallThrough: hasFallThrough}, end
+			hasFallThrough = !hasNoNext && decoded.Op != x86asm.NOP
 		}
 	}
 	for address, instruction := range flow.instructions {

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"golang.org/x/arch/x86/x86asm"
+
+	"allstop/internal/base/pb"
 )
 
 // An optimizer copies a statement into the branches before it, or into the iterations of an unrolled loop. GCC marks the start of each copy.
@@ -65,7 +67,9 @@ func (s *copySearch) listEarlierMarks(row dwarf.LineEntry) (addresses []uint64, 
 		instruction := s.flow.instructions[address]
 		if instruction == nil {
 			return addresses, false
-		} else if hasOtherStatement {
+		}
+		// At a join, another statement at the address of row separates nothing. It can lie before the label, or repeat a mark of the jump.
+		if hasOtherStatement && (ownRows == nil || len(instruction.predecessors) < 2) {
 			continue
 		}
 		// The padding before a label has no predecessor.
@@ -90,6 +94,22 @@ func (s *copySearch) sharesJoin(row dwarf.LineEntry) bool {
 		slices.ContainsFunc(s.rowsByAddress[row.Address], func(other dwarf.LineEntry) bool { return other.File != row.File || other.Line != row.Line })
 }
 
+// mayPrecedeLabel reports whether row may be the end of the code that falls through to a join, so that the jumps to its address are no
+// passes of its line. The line table has no labels, so only an instruction of that line at the address rules this out.
+func (s *copySearch) mayPrecedeLabel(row dwarf.LineEntry) bool {
+	if instruction := s.flow.instructions[row.Address]; !instruction.hasFallThrough || len(instruction.predecessors) < 2 {
+		return false
+	}
+	marks, file := s.rowsByAddress[row.Address], cleanText(getSourcePath(s.unit.entry, row.File))
+	position, isKnown := s.unit.instructionRows[row.Address]
+	if !isKnown && len(marks) > 0 {
+		position = marks[len(marks)-1]
+	}
+	innermost := s.unit.findScope(position)
+	return innermost == nil ||
+		!slices.ContainsFunc(s.unit.listFrames(innermost, position), func(frame *pb.NativeFrame) bool { return frame.File == file && int(frame.Line) == row.Line })
+}
+
 // isCopy reports whether no pass of the line of row reaches both row and one of siteRows, which have sites in the same function.
 func (s *copySearch) isCopy(row dwarf.LineEntry, siteRows []dwarf.LineEntry) bool {
 	// A loop within the line can lead from the mark to itself.
@@ -100,7 +120,7 @@ func (s *copySearch) isCopy(row dwarf.LineEntry, siteRows []dwarf.LineEntry) boo
 	return !slices.ContainsFunc(siteRows, func(other dwarf.LineEntry) bool {
 		// The mark of a condition's empty branch can be at the join, which the other branch reaches through later lines.
 		addresses, isSeparate := s.listEarlierMarks(other)
-		return !isSeparate || slices.Contains(addresses, row.Address)
+		return !isSeparate || slices.Contains(addresses, row.Address) || s.mayPrecedeLabel(other)
 	})
 }
 

@@ -67,10 +67,12 @@ type unitIndex struct {
 	getEntries func() *unitEntries
 	// isMarked has the addresses at which GCC has marked a statement apart from the position of its first instruction. getRows sets it.
 	isMarked map[uint64]bool
+	// instructionRows has the position of the instruction at each address of isMarked. getRows sets it.
+	instructionRows map[uint64]dwarf.LineEntry
 }
 
 func newUnitIndex(info *debugInfo, unit compileUnit) *unitIndex {
-	u := &unitIndex{compileUnit: unit, info: info, isMarked: map[uint64]bool{}}
+	u := &unitIndex{compileUnit: unit, info: info, isMarked: map[uint64]bool{}, instructionRows: map[uint64]dwarf.LineEntry{}}
 	u.lines, _ = info.data.LineReader(unit.entry)
 	u.getRows, u.getEntries = sync.OnceValue(u.readRows), sync.OnceValue(u.readEntries)
 	return u
@@ -87,7 +89,9 @@ func (u *unitIndex) readRows() (rows []dwarf.LineEntry) {
 			if last := len(sequence) - 1; last >= 0 && sequence[last].Address == row.Address && sequence[last].IsStmt && !row.IsStmt {
 				u.isMarked[row.Address] = true
 			}
-			sequence = append(sequence, row)
+			if sequence = append(sequence, row); u.isMarked[row.Address] && sequence[0].Address != 0 {
+				u.instructionRows[row.Address] = row
+			}
 			continue
 		}
 		if len(sequence) > 0 && sequence[0].Address != 0 {

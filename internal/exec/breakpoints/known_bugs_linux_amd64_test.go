@@ -34,11 +34,12 @@ func TestEntryValueBelowAnIndirectCallIsAvailable(t *testing.T) {
 	knownbug.AllowFailure(t, "J52", "7", messages[0])
 }
 
-func TestCopiedConditionHitsOnceForEachPass(t *testing.T) {
+// The loop's exit jumps to the address of the line's first mark. GDB stops there too.
+func TestLineBeforeAJoinHasNoHitWithoutAPass(t *testing.T) {
 	t.Parallel()
 	countHits := func(compiler string) int {
-		return len(listLoggedMessages(t, compileProgram(t, compiler+" nested_branches.c"), "nested_branches.c", "two passes", "pass"))
+		return len(listLoggedMessages(t, compileProgram(t, compiler+" -DSKIPS_LOOP nested_branches.c"), "nested_branches.c", "two passes", "pass"))
 	}
-	require.Equal(t, 2, countHits("gcc -g"))
-	knownbug.AllowFailure(t, "J23", 2, countHits("gcc -g -O2"))
+	require.Zero(t, countHits("gcc -g"))
+	knownbug.AllowFailure(t, "J23", 0, countHits("gcc -g -O2"))
 }

@@ -142,6 +142,18 @@ func TestCopyAtTheHeadOfTheNextLoopRepeatsNoHit(t *testing.T) {
 	assert.LessOrEqual(t, hitCount, 5)
 }
 
+// A pass through a copy goes on to the join, where the first mark of the line is.
+func TestCopyBeforeAJoinWithTheFirstMarkRepeatsNoHit(t *testing.T) {
+	t.Parallel()
+	for _, compiler := range []string{"gcc -g", "gcc -g -O2", "gcc -g -O3"} {
+		program := compileProgram(t, compiler+" nested_branches.c")
+		for marker, passCount := range map[string]int{"two passes": 2, "loop head": 2, "repeated mark": 21} {
+			hitCount := len(listLoggedMessages(t, program, "nested_branches.c", marker, "pass"))
+			assert.True(t, hitCount == passCount || compiler != "gcc -g" && 0 < hitCount && hitCount < passCount, "%d hits of %q with %s", hitCount, marker, compiler)
+		}
+	}
+}
+
 func TestMarkOfAnInlinedHelperRepeatsNoHit(t *testing.T) {
 	t.Parallel()
 	assert.Len(t, listLoggedMessages(t, compileProgram(t, "gcc -g -O1 helpers.c"), "helpers.c", "macro", "pass"), 1)
