@@ -58,7 +58,7 @@ The rule had three more holes, which had nothing to do with the call:
 
 Two wrong guesses failed the test. A thread that is traced only for its continuation also gets ignored signals, and was detached before their stop. And the ABI that `PTRACE_GET_SYSCALL_INFO` reports is x86-64 again once an i386 thread has been in user mode, so the instruction now tells it.
 
-One case stays unseen: an ignored signal for a process wakes one thread, and another takes it first. The first then has no stop.
+One case stays unseen: an ignored signal for a process wakes one thread, and another takes it first. The first then has no stop. [K13](bugs/K13.md) has its test and an attempt.
 
 The test is `TestStopsAndYieldsShortenNoTransfer`.
 

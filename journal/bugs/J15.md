@@ -1,7 +1,7 @@
 # J15: a briefly full queue of signals goes unnoticed
-Ids: J15. Tier 1. Status: open (suspected, not attempted)
+Ids: J15. Tier 1. Status: open (reproduced; one fix tried)
 
-**Found by** a review of the journal, by reading. Nobody has reproduced it.
+**Found by** a review of the journal, by reading. The test reproduced it in 10 of 10 runs.
 
 **Symptom.** While the node's account is at its limit on pending signals, a signal of a command loses its sender or merges with an earlier one.
 
@@ -9,4 +9,9 @@ Ids: J15. Tier 1. Status: open (suspected, not attempted)
 
 **Fix.** None. The other two cases of this row are covered by [watched-commands](../watched-commands.md): a host with its own listener has all calls traced, and a terminal that is opened only for reading keeps a run out of the cache.
 
-**Test.** None, since it needs the queue to empty between a call and its stop.
+| Option | Result |
+|---|---|
+| Take every delivered signal without a sender for a shortage | Tried. It passes the test, but refuses a good program that signals a child in a nested PID namespace, since such a signal has no sender either. So would an operator's `kill` from the host. It also misses `sigwaitinfo`, `signalfd` and merged signals. |
+| Read the count at each call that sends a standard signal | Not built. Another process can still fill and empty the queue during the call, and Go sends such a signal for each preemption. |
+
+**Test.** `TestBriefLimitOnPendingSignalsIsAShortage` (internal/exec/command) is expected to fail. It lowers the limit and raises it again, instead of filling the queue of the whole account.

@@ -43,6 +43,12 @@ int main(int count, char **arguments) {
     if (!strcmp(name, "sigqueue")) is_refused = sigqueue(getpid(), SIGRTMIN, (union sigval){0}) != 0;
     if (!strcmp(name, "kill")) is_refused = kill(getpid(), SIGRTMIN) != 0;
     if (!strcmp(name, "raise")) raise(SIGUSR1), is_refused = !sender;
+    if (!strcmp(name, "brief limit")) {
+        struct rlimit limit;
+        sigaddset(&blocked, SIGUSR1), sigprocmask(SIG_BLOCK, &blocked, 0), raise(SIGUSR1);
+        getrlimit(RLIMIT_SIGPENDING, &limit), limit.rlim_cur = limit.rlim_max, setrlimit(RLIMIT_SIGPENDING, &limit);
+        sigprocmask(SIG_UNBLOCK, &blocked, 0), is_refused = !sender;
+    }
     if (!strcmp(name, "terminal")) is_refused = open("/dev/ptmx", O_RDWR) < 0 || symlink("/dev/ptmx", "link") || open("link", O_RDWR) < 0;
     if (!strcmp(name, "read-only terminal")) is_refused = open("/dev/ptmx", O_RDONLY) < 0 || open("/dev/ptmx", O_RDONLY) < 0;
     if (!strcmp(name, "key")) is_refused = syscall(SYS_add_key, "user", "test", payload, sizeof payload, -2) < 0;
@@ -84,6 +90,24 @@ func TestLimitOnPendingSignalsIsAShortage(t *testing.T) {
 	stdout, refusal := runQuotaProgram(t, Config{Slots: 1}, program, "own limit", func(int, int) {})
 	require.NoError(t, refusal)
 	require.Equal(t, "ready\nrefused\n", stdout)
+}
+
+// The program raises its soft limit between sending a blocked signal and receiving it, which has the effect of a queue that empties.
+func TestBriefLimitOnPendingSignalsIsAShortage(t *testing.T) {
+	t.Parallel()
+	program := compileProgram(t, quotaProgram)
+	stdout, refusal := runQuotaProgram(t, Config{Slots: 1}, program, "brief limit", func(int, int) {})
+	require.NoError(t, refusal)
+	require.Equal(t, "ready\ngranted\n", stdout)
+	stdout, refusal = runQuotaProgram(t, Config{Slots: 1}, program, "brief limit", func(supervisorPID, pid int) {
+		for _, target := range []int{supervisorPID, pid} {
+			var limit unix.Rlimit
+			require.NoError(t, unix.Prlimit(target, unix.RLIMIT_SIGPENDING, nil, &limit))
+			require.NoError(t, unix.Prlimit(target, unix.RLIMIT_SIGPENDING, &unix.Rlimit{Max: limit.Max}, nil))
+		}
+	})
+	require.NotContains(t, stdout, "granted")
+	knownbug.ExpectFailure(t, "J15", true, errors.Is(refusal, unix.EAGAIN))
 }
 
 // runTerminalProgram limits the command's devpts instance to maxCount terminals, which gives the same error as kernel.pty.max.
