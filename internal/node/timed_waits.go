@@ -24,10 +24,10 @@ func (t *threadRun) updateTimeReading(request *pb.Request, outcome *pb.Outcome) 
 	}
 }
 
-// readTime returns a new result for get_time_ms.
+// readTime returns a new result for get_time_ms. An image from an earlier release has its highest reading only in the history.
 func (t *threadRun) readTime() int64 {
 	t.timeReadingInstant = t.build.clock.ReadInstant()
-	return max(t.timeReadingInstant.ReadingNs, t.lastTimeReadingNs)
+	return max(t.timeReadingInstant.ReadingNs, t.lastTimeReadingNs, t.image.MaxTimeReadingNs)
 }
 
 func (t *threadRun) sleepFor(durationNs int64) error {

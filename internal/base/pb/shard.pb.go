@@ -820,9 +820,11 @@ type ThreadImage struct {
 	// By sender: the part of ThreadMessage.required_credit that has not been returned.
 	RequiredCredits map[uint32]uint64 `protobuf:"bytes,81,rep,name=required_credits,json=requiredCredits" json:"required_credits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The build clock when the thread began the sleep, or the receive with a timeout, that follows its last step.
-	WaitStartNs   *int64 `protobuf:"varint,100,opt,name=wait_start_ns,json=waitStartNs" json:"wait_start_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WaitStartNs *int64 `protobuf:"varint,100,opt,name=wait_start_ns,json=waitStartNs" json:"wait_start_ns,omitempty"`
+	// The highest result of get_time_ms, which outlasts the history at continue_as and in a new attempt.
+	MaxTimeReadingNs int64 `protobuf:"varint,101,opt,name=max_time_reading_ns,json=maxTimeReadingNs" json:"max_time_reading_ns,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ThreadImage) Reset() {
@@ -1103,6 +1105,13 @@ func (x *ThreadImage) GetRequiredCredits() map[uint32]uint64 {
 func (x *ThreadImage) GetWaitStartNs() int64 {
 	if x != nil && x.WaitStartNs != nil {
 		return *x.WaitStartNs
+	}
+	return 0
+}
+
+func (x *ThreadImage) GetMaxTimeReadingNs() int64 {
+	if x != nil {
+		return x.MaxTimeReadingNs
 	}
 	return 0
 }
@@ -3041,7 +3050,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"endClockNs\"8\n" +
 	"\x06Credit\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\rR\breceiver\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xc1\x11\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xf0\x11\n" +
 	"\vThreadImage\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12'\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12-\n" +
@@ -3082,7 +3091,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x15has_hit_since_command\x18F \x01(\bR\x12hasHitSinceCommand\x12]\n" +
 	"\x12accepted_sequences\x18P \x03(\v2..allstop.v1.ThreadImage.AcceptedSequencesEntryR\x11acceptedSequences\x12W\n" +
 	"\x10required_credits\x18Q \x03(\v2,.allstop.v1.ThreadImage.RequiredCreditsEntryR\x0frequiredCredits\x12)\n" +
-	"\rwait_start_ns\x18d \x01(\x03B\x05\xaa\x01\x02\b\x01R\vwaitStartNs\x1aT\n" +
+	"\rwait_start_ns\x18d \x01(\x03B\x05\xaa\x01\x02\b\x01R\vwaitStartNs\x12-\n" +
+	"\x13max_time_reading_ns\x18e \x01(\x03R\x10maxTimeReadingNs\x1aT\n" +
 	"\fPrintedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.allstop.v1.PrintedLinesR\x05value:\x028\x01\x1aP\n" +

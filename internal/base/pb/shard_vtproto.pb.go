@@ -595,6 +595,13 @@ func (m *ThreadImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xfa
 		}
 	}
+	if m.MaxTimeReadingNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxTimeReadingNs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.WaitStartNs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.WaitStartNs))
 		i--
@@ -3248,6 +3255,9 @@ func (m *ThreadImage) SizeVT() (n int) {
 	}
 	if m.WaitStartNs != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.WaitStartNs))
+	}
+	if m.MaxTimeReadingNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxTimeReadingNs))
 	}
 	if len(m.Printed) > 0 {
 		for k, v := range m.Printed {
@@ -6279,6 +6289,25 @@ func (m *ThreadImage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WaitStartNs = &v
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxTimeReadingNs", wireType)
+			}
+			m.MaxTimeReadingNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxTimeReadingNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 111:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Printed", wireType)

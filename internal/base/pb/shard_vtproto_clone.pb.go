@@ -230,6 +230,7 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 	r.PassedStepId = m.PassedStepId
 	r.IsRestartRequested = m.IsRestartRequested
 	r.HasHitSinceCommand = m.HasHitSinceCommand
+	r.MaxTimeReadingNs = m.MaxTimeReadingNs
 	if rhs := m.Printed; rhs != nil {
 		tmpContainer := make(map[uint64]*PrintedLines, len(rhs))
 		for k, v := range rhs {
@@ -975,6 +976,9 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 		}
 	}
 	if p, q := this.WaitStartNs, that.WaitStartNs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.MaxTimeReadingNs != that.MaxTimeReadingNs {
 		return false
 	}
 	if len(this.Printed) != len(that.Printed) {

@@ -17,6 +17,9 @@ func (s *state) appendStep(thread *pb.ThreadImage, step *pb.HistoryStep, positio
 	if step.Operation == pb.Operation_OPERATION_RUN_COMMAND || step.Operation == pb.Operation_OPERATION_RUN_ON_CLIENT {
 		thread.HasHitSinceCommand, thread.IsLastCommandOnClient = false, step.Operation == pb.Operation_OPERATION_RUN_ON_CLIENT
 	}
+	if step.Operation == pb.Operation_OPERATION_GET_TIME_MS {
+		thread.MaxTimeReadingNs = max(thread.MaxTimeReadingNs, int64(step.Outcome.GetNumber()))
+	}
 	thread.CrashCount, thread.WaitStartNs = 0, nil
 	thread.OpenClientCall = pb.Operation_OPERATION_UNSPECIFIED
 }
