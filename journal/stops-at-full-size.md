@@ -8,6 +8,7 @@ A stop waits for the slowest of 300 nodes, which are shared by 32 builds, so a s
 1. Where are the late reports of a stop delayed, and what do a lost zone and a Ninja build of 65,000 commands wait for?
 2. Which of the changes against that gain on those machines, and what is late after them?
 3. Are 99% of the stops then complete within 300 ms, beside e8326789 and the bare barrier on the same machines?
+4. Later fixes changed the stop's gate, the wait for concurrent hits and what a coordinator saves. Have they made stops slower or more often partial than at 6d2c6a85?
 
 Each question had its own set of 480 machines, with the layout and the job of [where-the-time-goes](where-the-time-goes.md). **The sets differ more than the versions do, so only rows of one set can be compared.** Times are p50 / p99 in milliseconds.
 
