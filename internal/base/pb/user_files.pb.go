@@ -1692,6 +1692,8 @@ type FileReport struct {
 	TouchedDirectories []*FileFact `protobuf:"bytes,34,rep,name=touched_directories,json=touchedDirectories" json:"touched_directories,omitempty"`
 	// Those of fact_ids whose files a test has locked, or asked about their locks.
 	LockedFactIds []uint32 `protobuf:"varint,35,rep,packed,name=locked_fact_ids,json=lockedFactIds" json:"locked_fact_ids,omitempty"`
+	// If not empty, why the program could not be executed. The result has the exit code of a shell.
+	StartError    []byte `protobuf:"bytes,36,opt,name=start_error,json=startError" json:"start_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1827,6 +1829,13 @@ func (x *FileReport) GetTouchedDirectories() []*FileFact {
 func (x *FileReport) GetLockedFactIds() []uint32 {
 	if x != nil {
 		return x.LockedFactIds
+	}
+	return nil
+}
+
+func (x *FileReport) GetStartError() []byte {
+	if x != nil {
+		return x.StartError
 	}
 	return nil
 }
@@ -2138,7 +2147,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x04test\x18\x14 \x01(\v2\x16.allstop.v1.TestAnswerR\x04test\x122\n" +
 	"\bstatuses\x18\x15 \x03(\v2\x16.allstop.v1.FileStatusR\bstatuses\"7\n" +
 	"\x0fFileAnswerBatch\x12\x18\n" +
-	"\aanswers\x18\x01 \x03(\fR\aanswersJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xf3\x04\n" +
+	"\aanswers\x18\x01 \x03(\fR\aanswersJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x94\x05\n" +
 	"\n" +
 	"FileReport\x12'\n" +
 	"\x0ffallback_reason\x18\x01 \x01(\tR\x0efallbackReason\x12\x1b\n" +
@@ -2158,7 +2167,9 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"hasYielded\x122\n" +
 	"\x15has_discarded_failure\x18! \x01(\bR\x13hasDiscardedFailure\x12E\n" +
 	"\x13touched_directories\x18\" \x03(\v2\x14.allstop.v1.FileFactR\x12touchedDirectories\x12&\n" +
-	"\x0flocked_fact_ids\x18# \x03(\rR\rlockedFactIds\"\x99\x01\n" +
+	"\x0flocked_fact_ids\x18# \x03(\rR\rlockedFactIds\x12\x1f\n" +
+	"\vstart_error\x18$ \x01(\fR\n" +
+	"startError\"\x99\x01\n" +
 	"\tFileState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12,\n" +

@@ -285,6 +285,7 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 	}
 	run := newRun(call, attempts.LastOutput)
 	run.IsSignaled, run.Stdout = verification.IsSignaled, run.Output[:min(verification.StdoutSize, len(run.Output))]
+	run.StartError = verification.StartError
 	status := r.test.EvaluateRun(run).Status
 	if run.HasUsedNetwork = verification.UsedNetwork; status == testsuite.StatusFailed {
 		r.absences = newAbsences(verification)

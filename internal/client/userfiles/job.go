@@ -232,8 +232,9 @@ type Verification struct {
 	// The next six are as in pb.FileReport.
 	IsSignaled, UsedNetwork, HasLeftProcesses, HasYielded, NeedsPrefixMap bool
 	StdoutSize                                                            int
-	// HasDiscardedFailure is as in pb.FileReport.
+	// HasDiscardedFailure and StartError are as in pb.FileReport.
 	HasDiscardedFailure bool
+	StartError          string
 	// DirectoryTimeRanks is nil unless the command is a test. It has the TimeRank of each directory of the project that the
 	// test has created, or whose entries it has changed. The other parents of Changes in the project have UnchangedTimeRank.
 	DirectoryTimeRanks map[string]int64
@@ -292,7 +293,7 @@ func (j *Job) VerifyReport(encoded []byte) (*Verification, error) {
 	v.Time, v.IsSignaled, v.UsedNetwork = time.Unix(0, j.outputTimeNs), report.IsSignaled, report.UsedNetwork
 	v.HasLeftProcesses, v.NeedsPrefixMap, v.StdoutSize = report.HasLeftProcesses, report.NeedsPrefixMap, int(report.StdoutSize)
 	v.server, v.factIDs, v.HasYielded = j.server, report.FactIds, report.HasYielded
-	v.HasDiscardedFailure = report.HasDiscardedFailure
+	v.HasDiscardedFailure, v.StartError = report.HasDiscardedFailure, string(report.StartError)
 	if j.config.IsTest {
 		v.DirectoryTimeRanks = j.rankDirectories(report)
 	}

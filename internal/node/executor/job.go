@@ -65,6 +65,8 @@ type Job struct {
 	hasOutgrownVolume bool
 	// lostCrash is nil unless the crash of an earlier run has replaced the result of the last one.
 	lostCrash *pb.NativeCrash
+	// startError is empty unless the program of the last run could not be executed.
+	startError string
 	// keepsSlots is set once a run has failed after a yield.
 	keepsSlots bool
 	// subject is nil unless debuggers can examine the command.
@@ -282,7 +284,7 @@ func (e *Executor) runProcess(ctx context.Context, job *Job, process *command.Co
 		}
 	}
 	defer context.AfterFunc(ctx, process.KillProcesses)()
-	job.startTime = time.Now()
+	job.startTime, job.startError = time.Now(), ""
 	err := process.StartProcess(ctx, description)
 	exit := command.Exit{Code: command.KilledExitCode, IsKilledOnRequest: true}
 	hasCleanedUp := false
@@ -303,6 +305,7 @@ func (e *Executor) runProcess(ctx context.Context, job *Job, process *command.Co
 			err, job.hasOutgrownVolume = command.ErrVolumeOutgrown, true
 		}
 	} else if failure, isProgramError := errors.AsType[command.ProgramError](err); isProgramError {
+		job.startError = err.Error()
 		result.ExitCode, result.Stderr, err = int32(failure.ExitCode), fmt.Appendln(nil, err), nil
 	}
 	hasExpired := stopTimeout()

@@ -69,7 +69,7 @@ func (e *Executor) runOnUserFiles(ctx context.Context, job *Job) (*pb.CommandRes
 	}
 	report.HasLeftProcesses, report.StdoutSize = run.hasLeftProcesses, uint32(len(result.Stdout))
 	report.HasYielded = run.hasYielded && result.ExitCode == 0
-	report.HasDiscardedFailure = job.keepsSlots
+	report.HasDiscardedFailure, report.StartError = job.keepsSlots, []byte(job.startError)
 	result.Stdout, result.Stderr, result.Report = append(result.Stdout, result.Stderr...), nil, userfilecache.EncodeMessage(report)
 	return result, nil
 }
