@@ -24,6 +24,9 @@ func (r *scheduler) examineResult(run *jobRun) {
 			run.discovered, _ = r.readDepfile(job.Depfile) // The next scan reports a depfile that is invalid.
 		}
 	}
+	if r.Tracker != nil {
+		r.Tracker.HandleDiscoveredInputs(run.discovered)
+	}
 	if result.ExitCode != 0 {
 		return
 	}

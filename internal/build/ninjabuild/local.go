@@ -63,6 +63,8 @@ type JobTracker interface {
 	BeginPlan(plan *Plan) error
 	// BeginJob returns the observer that replaces job.Observer.
 	BeginJob(job *Job) (observer intercept.Handler, endJob func(), err error)
+	// HandleDiscoveredInputs takes the paths in the depfile of a job that has ended, before its dependents learn of that.
+	HandleDiscoveredInputs(paths []string)
 }
 
 // LocalExecutor runs every job as a plain child process, as Ninja does.

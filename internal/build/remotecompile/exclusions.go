@@ -41,6 +41,8 @@ func (e *Exclusions) BeginPlan(plan *ninjabuild.Plan) (err error) {
 		e.tracker = exclusion.NewTracker(plan.Directory, plan.Graph.Files[0])
 	}
 	userfiles.ReadRules(e.tracker, e.roots, listCommandWords(plan, e.options.Env))
+	// The graph also has the inputs in the depfiles of earlier builds.
+	e.tracker.ReadInputRules(ninja.ListPaths(plan.Graph.Nodes))
 	e.hasExclusions = e.tracker.HasExclusions()
 	return nil
 }
@@ -52,6 +54,9 @@ func (e *Exclusions) BeginJob(job *ninjabuild.Job) (observer intercept.Handler, 
 	}
 	return e.tracker.BeginCommand(describeCommand(job))
 }
+
+// HandleDiscoveredInputs implements ninjabuild.JobTracker. Nothing else shows the headers of a compilation on this machine.
+func (e *Exclusions) HandleDiscoveredInputs(paths []string) { e.tracker.ReadInputRules(paths) }
 
 // Close releases the tracker.
 func (e *Exclusions) Close() {

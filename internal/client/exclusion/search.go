@@ -10,6 +10,7 @@ import (
 
 	"allstop/internal/base/durablefile"
 	"allstop/internal/base/filestamp"
+	"allstop/internal/language/ninja"
 )
 
 // These methods serve a build that learns its paths while it runs, and so may not learn them again in the next invocation.
@@ -18,8 +19,23 @@ import (
 const ruleLinkDirectory = stateDirectory + "/rules"
 
 // ReadRulesAbove reads the rules that apply to the absolute path name, which may have links, and to its real path. Those of a directory include its own.
-func (r *Rules) ReadRulesAbove(name string) {
-	w := r.newWalk()
+func (r *Rules) ReadRulesAbove(name string) { r.newWalk().readRulesAbove(name) }
+
+// ReadInputRules is ReadRulesAbove for those of names that are outside the project, once for each. They may be relative to the build directory.
+func (t *Tracker) ReadInputRules(names []string) {
+	w := t.newWalk()
+	for _, name := range names {
+		if _, isRead := t.readInputs.Load(name); isRead {
+			continue
+		}
+		if absolutePath := ninja.ResolvePath(t.record.directory, name); !t.isInProject(absolutePath) {
+			w.readRulesAbove(absolutePath)
+			t.readInputs.Store(name, nil)
+		}
+	}
+}
+
+func (w *walk) readRulesAbove(name string) {
 	if name = w.resolvePath("/", name); !filestamp.ReadStamp(name).IsDirectory() {
 		name = path.Dir(name)
 	}

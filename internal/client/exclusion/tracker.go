@@ -25,6 +25,8 @@ import (
 type Tracker struct {
 	Rules
 	manifest string
+	// readInputs is the set of the paths whose rules ReadInputRules has read.
+	readInputs sync.Map
 
 	// mutex may be taken before the locks of Rules.
 	mutex  sync.Mutex
