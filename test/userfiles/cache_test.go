@@ -197,6 +197,24 @@ func TestTimeZoneOfAnyProgramKeepsADateOutOfTheCache(t *testing.T) {
 	}
 }
 
+func TestEntryOfARemoteProgramDependsOnTheTimesThatItHasRead(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "gzip")
+	p := newProject(t, startCluster(t), "alice", files{"src/input": "text\n", "src/other": ""})
+	for script, usesTime := range map[string]bool{
+		"stat --format=%Y SRC/input":                    true,
+		"gzip <SRC/input | cksum":                       true,
+		"test SRC/input -nt SRC/other; echo $?":         true,
+		"read -r line <SRC/input; echo $line; cd SRC/.": false,
+	} {
+		for index, seconds := range []string{"1000000000", "1200000000"} {
+			runOnHost(t, p.directory, "touch -d @1100000000 src/other; touch -d @"+seconds+" src/input")
+			require.Equal(t, index > 0 && !usesTime, p.requireLocalResult(script).isCached, script)
+			require.True(t, p.requireLocalResult(script).isCached, script)
+		}
+	}
+}
+
 // runWithFact runs script with a client that claims fact.
 func (p *project) runWithFact(script string, fact *pb.FileFact) outcome {
 	j := p.beginJob(script)

@@ -58,3 +58,11 @@ func TestCommandsStayOnThePoolInDirectoriesWithSpecialBits(t *testing.T) {
 		require.Equal(t, "2755\n3755\n", p.runScript("stat --format=%a pending sticky").output)
 	}
 }
+
+func TestEdgeSeesThatADirectoryIsReadOnly(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, startCluster(t), "alice", files{"src/sdk/input": ""})
+	runOnHost(t, p.directory, "chmod 555 src/sdk")
+	t.Cleanup(func() { runOnHost(t, p.directory, "chmod -R u+w .") })
+	require.Equal(t, "555\n555\n", p.requireLocalResult("cp -r SRC/sdk copy; stat --format=%a SRC/sdk copy").output)
+}

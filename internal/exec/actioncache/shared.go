@@ -78,7 +78,7 @@ func (a *SharedAction) isCompilation() bool { return len(a.files.Hints.Preproces
 
 func (a *SharedAction) getOptions(isTiedToRoots bool) fileview.TraceOptions {
 	options := fileview.TraceOptions{ComparesTimes: a.files.Hints.UsesFileTimes, ComparesPermissions: !a.isCompilation()}
-	options.ComparesDirectoryModes = a.files.ShowsDirectoryModes()
+	options.ComparesVisibleStatuses = a.files.HasRemoteProgram()
 	if !isTiedToRoots {
 		options.Relocation = a.relocation
 	}

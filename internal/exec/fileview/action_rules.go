@@ -27,7 +27,7 @@ func (s *Session) getActionOptions() *pb.ActionOptions {
 
 // getDirectoryMode returns the mode of the directory at diskPath in the layer. Every command sees the sticky bit of /tmp, which programs distrust without it.
 func (s *Session) getDirectoryMode(diskPath string, fact *pb.FileFact) fs.FileMode {
-	if s.userFiles.ShowsDirectoryModes() {
+	if s.userFiles.HasRemoteProgram() {
 		return getPermissions(fact) | convertModeBits(fact.DirectoryModeBits)
 	}
 	if s.tree == nil && fact.Permissions == 0o777 && slices.Contains(temporaryDirectories, strings.TrimPrefix(diskPath, s.layer.top.diskPath)) {

@@ -11,8 +11,8 @@ import (
 // A --remote program sees the setuid, setgid and sticky bits of the user's directories. A change cannot carry them,
 // so the program runs on its client if it leaves other bits than the installation of its changes would.
 
-// ShowsDirectoryModes reports whether the commands of u, which may be nil, are --remote programs. A test gets the bits from its statuses.
-func (u *UserFiles) ShowsDirectoryModes() bool {
+// HasRemoteProgram reports whether the command of u, which may be nil, is a Ninja edge with a --remote program.
+func (u *UserFiles) HasRemoteProgram() bool {
 	return u != nil && !u.Hints.IsRelocatable && !u.Hints.IsTest && !u.Hints.IsAction
 }
 

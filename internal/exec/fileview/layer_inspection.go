@@ -31,3 +31,19 @@ func (s *Session) HasFinalVersion(name string) bool {
 	}
 	return s.hasLookedUp(name)
 }
+
+// HandleStatusCall implements intercept.LayerInspector. The layer adds permissions for the owner, which the agent needs.
+func (s *Session) HandleStatusCall(name string, mode uint16) uint16 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	e := s.findEntry(name)
+	if e == nil || e.fact == nil {
+		return mode
+	}
+	// Without hasContent, a write has truncated the file, and so has replaced its time.
+	e.isTimeVisible = e.isTimeVisible || !e.isWritten || e.hasContent
+	if permissions := uint16(fs.ModePerm); e.link == "" && !e.isWritten && !e.isRelinked && mode&permissions == uint16(getPermissions(e.fact)) {
+		return mode&^permissions | uint16(e.fact.Permissions)
+	}
+	return mode
+}

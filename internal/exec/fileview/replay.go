@@ -137,6 +137,10 @@ func (r *replay) hasState(fact *pb.FileFact, state string) bool {
 		return string(actual) == state
 	}
 	var secret userfilecache.Secret
+	if options := r.TraceOptions; len(state) > len(actual)+len(secret) {
+		options.ComparesTimes = true
+		actual = options.appendState(buffer[:0], fact)
+	}
 	if len(state) != len(actual)+len(secret) || state[:len(actual)] != string(actual) {
 		return false
 	}

@@ -86,6 +86,8 @@ type entry struct {
 	hasRelinkedChild bool
 	// isLocked is set once the command has used an advisory lock of the file of fact.
 	isLocked bool
+	// isTimeVisible is set once a call of the stat family may have returned the modification time of fact.
+	isTimeVisible bool
 	// isResolved is set once a lookup has ended at the entry.
 	isResolved bool
 	// hasPresentTime is set once refreshDirectoryTime has updated fact.

@@ -162,7 +162,7 @@ func (s *Session) CheckOutputs() error {
 			return nil
 		}
 		var expectedModes fs.FileMode
-		if info.IsDir() && s.userFiles.ShowsDirectoryModes() {
+		if info.IsDir() && s.userFiles.HasRemoteProgram() {
 			expectedModes = convertModeBits(s.predictModeBits(name))
 		}
 		switch {

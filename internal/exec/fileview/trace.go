@@ -26,8 +26,9 @@ type TraceOptions struct {
 	// ComparesTimes and ComparesPermissions add the modification times and the permissions of
 	// files to their states. The owner's execute permission is always compared.
 	ComparesTimes, ComparesPermissions bool
-	// ComparesDirectoryModes adds the mode of each directory that is in a root, at which a lookup has ended, or whose entries the command has changed.
-	ComparesDirectoryModes bool
+	// ComparesVisibleStatuses adds the modification time of each file whose status the command has read. It also adds the mode
+	// of each directory that is in a root, at which a lookup has ended, or whose entries the command has changed.
+	ComparesVisibleStatuses bool
 }
 
 // appendState appends the state of fact, which may be nil, without the content of a file.
@@ -115,13 +116,16 @@ func (c *traceEncoder) encodeEntry(e *entry) uint32 {
 	case e.rootNumber > 0 && c.Relocation.roots != nil:
 		number = c.addStep(pb.TraceStepKind_TRACE_STEP_KIND_ROOT, 0, getRootMarker(e.rootNumber-1), "")
 	default:
-		state := c.appendState(nil, e.fact)
+		options := c.TraceOptions
+		// The status of a file that the command has renamed or removed is reported under another path.
+		options.ComparesTimes = c.ComparesTimes || c.ComparesVisibleStatuses && (e.isTimeVisible || e.mayBeRemoved && e.hasContent)
+		state := options.appendState(nil, e.fact)
 		switch {
 		case e.isOnlyFailedAncestor():
 			state = []byte(nonDirectoryState)
 		case e == c.tracer.libraryCache && !e.isReadAsData:
 			state = []byte(libraryCacheState)
-		case c.ComparesDirectoryModes && e.fact.GetKind() == pb.FileKind_FILE_KIND_DIRECTORY && (e.isInRoot || e.isResolved || e.hasRelinkedChild):
+		case c.ComparesVisibleStatuses && e.fact.GetKind() == pb.FileKind_FILE_KIND_DIRECTORY && (e.isInRoot || e.isResolved || e.hasRelinkedChild):
 			state = appendDirectoryMode(state, e.fact)
 		case e.isFile():
 			state = append(state, e.layerNode.file.secret[:]...)

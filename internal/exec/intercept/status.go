@@ -34,4 +34,6 @@ type LayerInspector interface {
 	IsUnchangedDirectory(path string) bool
 	// HasFinalVersion is false if a lookup of path could find a placeholder, or the file of an earlier command.
 	HasFinalVersion(path string) bool
+	// HandleStatusCall reports a call of the stat family for the file at path, which has mode. It returns the st_mode that the command must see.
+	HandleStatusCall(path string, mode uint16) uint16
 }

@@ -20,16 +20,16 @@ func (s *Server) unifyDevice(lookup *pathLookup) (isTranslated bool, err error) 
 		return false, nil
 	}
 	x := &lookup.status
-	x.Ino = s.mapStatusInode(x, func() string {
-		name, _ := s.readAgentPath(lookup.descriptor) // No listing has an entry whose path is unreadable.
-		return name
-	})
+	name, pathErr := s.readAgentPath(lookup.descriptor) // No listing has an entry whose path is unreadable.
+	x.Ino = s.mapStatusInode(x, func() string { return name })
 	x.Dev_major, x.Dev_minor = lookup.root.Dev_major, lookup.root.Dev_minor
 	if identity := s.config.Identity; identity != nil {
 		x.Uid, x.Gid = identity.UserID, identity.GroupID
 	}
-	if lookup.isDirectory() && s.config.Layers != nil {
-		s.restoreDirectoryStatus(lookup)
+	if pathErr == nil && s.config.Layers != nil {
+		if x.Mode = s.config.Layers.HandleStatusCall(name, x.Mode); lookup.isDirectory() {
+			s.restoreDirectoryStatus(lookup, name)
+		}
 	}
 	return true, nil
 }
@@ -47,9 +47,8 @@ type directoryStatus struct {
 
 // restoreDirectoryStatus gives a directory that the command has not changed the directoryStatus of its first lookup. The Handler adds
 // entries to it, and the kernel copies it to the upper layer for a write at any depth below it.
-func (s *Server) restoreDirectoryStatus(lookup *pathLookup) {
-	name, err := s.readAgentPath(lookup.descriptor)
-	if err != nil || !s.config.Layers.IsUnchangedDirectory(name) {
+func (s *Server) restoreDirectoryStatus(lookup *pathLookup, name string) {
+	if !s.config.Layers.IsUnchangedDirectory(name) {
 		return
 	}
 	// The lower layer lacks the subdirectories that have not been used. A merged directory has this value too, which means that none are counted.
