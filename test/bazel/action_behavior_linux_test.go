@@ -182,6 +182,21 @@ func TestActionWithAPropertyReplacesAnInputFileWithADirectory(t *testing.T) {
 	require.Len(t, result.OutputDirectories, 1)
 }
 
+func TestActionWithAPropertyMayLeaveUnreadableFiles(t *testing.T) {
+	t.Parallel()
+	var cluster *harness.Cluster
+	if os.Geteuid() == 0 {
+		cluster = harness.StartUnprivilegedCluster(t)
+	} else {
+		cluster = harness.BorrowCluster(t)
+	}
+	c, _ := startEndpoint(t, cluster)
+	script := reapitest.NewScript("mkdir -p scratch/deep; echo text | tee scratch/deep/file >out; chmod 0 scratch/deep/file scratch/deep scratch; chmod 100 out", "out")
+	file := c.RequireResult(c.UploadAction(&repb.Action{Platform: linuxPlatform}, script, nil)).Result.OutputFiles[0]
+	require.Equal(t, "text\n", c.ReadContent(file.Digest))
+	require.True(t, file.IsExecutable)
+}
+
 // The second action of each cluster has another input below the renamed directory.
 func TestActionWithAPropertyRenamesAnInputDirectory(t *testing.T) {
 	t.Parallel()

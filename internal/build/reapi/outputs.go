@@ -14,6 +14,8 @@ import (
 	repb "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"allstop/internal/base/filestamp"
 )
 
 var errSpecialFile = errors.New("is a device, socket or FIFO")
@@ -93,6 +95,9 @@ func (c outputCollector) storeFile(name string) (*repb.FileNode, error) {
 	} else if !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("%s %w", path.Base(name), errSpecialFile)
 	}
+	if err := filestamp.AllowReading(c.root, name); err != nil {
+		return nil, err
+	}
 	file, err := c.root.Open(name)
 	if err != nil {
 		return nil, err
@@ -115,6 +120,9 @@ func (c outputCollector) collectTree(output, name string) (err error) {
 
 // storeDirectory adds the descendants of name to tree. isAdded is the set of the hashes of its children.
 func (c outputCollector) storeDirectory(name string, tree *repb.Tree, isAdded map[string]bool) (*repb.Directory, *repb.Digest, error) {
+	if err := filestamp.AllowReading(c.root, name); err != nil {
+		return nil, nil, err
+	}
 	entries, err := fs.ReadDir(c.root.FS(), name)
 	directory := &repb.Directory{}
 	for index := 0; index < len(entries) && err == nil; index++ {

@@ -3,10 +3,12 @@ package fileview
 import (
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
+	"allstop/internal/base/filestamp"
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
 )
@@ -48,16 +50,26 @@ func (s *Session) movesForDifferences() bool {
 func (u *UserFiles) HasSearchMarker() bool { return !u.Hints.IsTest && u.Hints.ActionOptions == nil }
 
 // CheckActionOutputs returns an error if an action, which must have ended, has left a FIFO or a socket among its declared outputs.
+// It makes all its files readable, as Bazel does, since an agent that is not root could not send them otherwise.
 func (s *Session) CheckActionOutputs() error {
-	outputs := s.getActionOptions().GetOutputs()
-	if len(outputs) == 0 {
+	if s.getActionOptions() == nil {
 		return nil
 	}
-	// ScanChanges reports the errors of the walk.
+	upper, err := os.OpenRoot(s.getUpperLayer())
+	if err != nil {
+		return err
+	}
+	defer upper.Close()
+	outputs := s.getActionOptions().Outputs
+	// ScanChanges reports the errors of the walk, and the files that stay unreadable.
 	return filepath.WalkDir(s.getUpperLayer(), func(layerPath string, child fs.DirEntry, _ error) error {
 		name := strings.TrimPrefix(layerPath, s.getUpperLayer())
 		if child != nil && child.Type()&(fs.ModeNamedPipe|fs.ModeSocket) != 0 && slices.ContainsFunc(outputs, func(output string) bool { return filetree.IsWithin(name, output) }) {
 			return fmt.Errorf("its output %q is a FIFO or a socket", name)
+		}
+		// A lookup in upper takes a call for each component.
+		if stamp := filestamp.ReadStamp(layerPath); stamp.Mode&0o400 == 0 || stamp.IsDirectory() && stamp.Mode&0o100 == 0 {
+			_ = filestamp.AllowReading(upper, "."+name)
 		}
 		return nil
 	})
