@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"allstop/internal/base/loopback"
 	"allstop/internal/base/signalrelay"
@@ -53,7 +56,7 @@ each action is a thread on the pool. Only --config, --priority and --share befor
 		}
 		index := findBazelCommand(arguments)
 		if index < 0 || !slices.Contains(executingBazelCommands, arguments[index]) || app.getConfigPath() == "" {
-			return app.runBazel(ctx, program, arguments)
+			return app.runBazel(ctx, program, arguments, app.Stdin, app.Stdout)
 		}
 		return app.runBazelOnPool(ctx, program, arguments, index)
 	})
@@ -94,14 +97,22 @@ func (app *application) runBazelOnPool(ctx context.Context, program string, argu
 	}
 	endBuild := sync.OnceFunc(build.EndBuild)
 	defer endBuild()
+	started := startedBuild{Build: build, endBuild: endBuild, workspaceRoot: root}
+	if root != "" {
+		outputBase, err := app.readOutputBase(ctx, program, arguments[:commandIndex])
+		if err != nil {
+			return err
+		}
+		started.inputs = workspace.NewBazelInputChecker(outputBase)
+	}
 	serverCtx, stopServer := context.WithCancel(ctx)
 	serverErr := make(chan error, 1)
 	go func() {
-		serverErr <- reapi.ServeClients(serverCtx, listener, reapi.Config{Directory: directory, StartBuild: func() (reapi.Build, error) { return startedBuild{build, endBuild, root}, nil }})
+		serverErr <- reapi.ServeClients(serverCtx, listener, reapi.Config{Directory: directory, StartBuild: func() (reapi.Build, error) { return started, nil }})
 	}()
 	err = app.runBazel(ctx, program, slices.Insert(arguments, commandIndex+1,
 		"--remote_executor=grpc://"+listener.Addr().String(), "--remote_cache=", "--noremote_upload_local_results", "--remote_download_outputs=all",
-		"--experimental_remote_cache_eviction_retries=5", fmt.Sprint("--jobs=", build.Capacity.GetJobCount())))
+		"--experimental_remote_cache_eviction_retries=5", fmt.Sprint("--jobs=", build.Capacity.GetJobCount())), app.Stdin, app.Stdout)
 	if err == nil {
 		// Bazel has repeated or ignored each action that has failed.
 		build.ForgiveFailures()
@@ -110,15 +121,37 @@ func (app *application) runBazelOnPool(ctx context.Context, program string, argu
 	return errors.Join(err, <-serverErr)
 }
 
+// readOutputBase returns the real path of the output base that Bazel has with startupOptions.
+func (app *application) readOutputBase(ctx context.Context, program string, startupOptions []string) (string, error) {
+	var output strings.Builder
+	if err := app.runBazel(ctx, program, slices.Concat(startupOptions, []string{"info", "output_base"}), nil, &output); err != nil {
+		return "", err
+	}
+	// A wrapper may print other lines first.
+	lines := strings.Split(strings.TrimSuffix(output.String(), "\n"), "\n")
+	outputBase, err := filepath.EvalSymlinks(lines[len(lines)-1])
+	if err != nil || !filepath.IsAbs(outputBase) {
+		return "", newUsageError("`bazel info output_base` has printed %q, expected the absolute path of a directory", output.String())
+	}
+	return outputBase, nil
+}
+
 // startedBuild is a build that ends once, whether or not the server has used it.
 type startedBuild struct {
 	*remoteaction.Build
 	endBuild      func()
 	workspaceRoot string
+	// inputs is nil outside a workspace, where Bazel runs no action.
+	inputs *workspace.BazelInputChecker
 }
 
-// RunCommand also records the sources of what command has compiled or linked.
+// RunCommand refuses a command with an excluded input. It also records the sources of what command has compiled or linked.
 func (b startedBuild) RunCommand(ctx context.Context, command *reapi.Command) (*reapi.Result, error) {
+	if b.inputs != nil {
+		if err := b.inputs.CheckInputs(command.Directory, command.Inputs); err != nil {
+			return nil, status.Error(codes.FailedPrecondition, err.Error())
+		}
+	}
 	result, err := b.Build.RunCommand(ctx, command)
 	if err == nil && result != nil && result.ExitCode == 0 {
 		_ = sourcecheck.RecordAction(command.Outputs, command.Inputs, command.Directory, b.workspaceRoot, b.Files.CanSendFile) // The build does not need the record.
@@ -128,12 +161,12 @@ func (b startedBuild) RunCommand(ctx context.Context, command *reapi.Command) (*
 
 func (b startedBuild) EndBuild() { b.endBuild() }
 
-func (app *application) runBazel(ctx context.Context, program string, arguments []string) error {
+func (app *application) runBazel(ctx context.Context, program string, arguments []string, stdin io.Reader, stdout io.Writer) error {
 	if ctx.Err() != nil {
 		return errInterrupted
 	}
 	process := exec.Command(program, arguments...) //nolint:noctx // A signal ends ctx, and Bazel decides what follows from it.
-	process.Stdin, process.Stdout, process.Stderr = app.Stdin, app.Stdout, app.Stderr
+	process.Stdin, process.Stdout, process.Stderr = stdin, stdout, app.Stderr
 	err := signalrelay.RunCommand(process, append(listTerminationSignals(), os.Interrupt)...)
 	if process.ProcessState == nil {
 		return withExitCode(exitUsage, err)

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"github.com/stretchr/testify/require"
 
@@ -147,6 +148,17 @@ func TestBazel(t *testing.T) {
 	require.Error(t, bazel.Wait())
 	require.Equal(t, 8, bazel.ProcessState.ExitCode())
 	require.Equal(t, "cancelled", cluster.WaitForBuild(bazel.waitForBuild()).State)
+
+	// An external repository with exclusions.
+	library := filepath.Join(filepath.Dir(w.directory), "library")
+	require.NoError(t, os.CopyFS(library, fstest.MapFS{
+		"WORKSPACE": {}, ".allstopignore": {Data: []byte("licensed\n")}, "licensed": {Data: []byte("text")}, "public": {},
+		"BUILD": {Data: []byte(`[genrule(name = "copy_" + name, srcs = [name], outs = [name + ".copy"], cmd = "cp $< $@") for name in ["licensed", "public"]]`)},
+	}))
+	harness.RunCommand(t, w.newCommand("build", "--override_repository=library="+library, "@library//:copy_public")).RequireSuccess(t)
+	result = harness.RunCommand(t, w.newCommand("build", "--override_repository=library="+library, "@library//:copy_licensed"))
+	require.NotZero(t, result.ExitCode)
+	require.Regexp(t, `(?s)an .allstopignore excludes \S+/library/licensed.* 0 actions on the pool, 0 cache hits`, result.Stderr)
 
 	// A workspace with exclusions.
 	e2e.CreateFile(t, filepath.Join(w.directory, "stubs", ".allstopignore"))

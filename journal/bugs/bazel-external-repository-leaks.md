@@ -1,0 +1,18 @@
+# bazel-external-repository-leaks: `allstop bazel` sends an excluded file of an external repository
+
+Ids: bazel-external-repository-leaks. Tier 1. Status: fixed, except for copies that Bazel makes locally
+
+**Found by** a tester of 69b156c4.
+
+**Symptom** The file that the `.allstopignore` of a `local_repository` excluded was stored on nodes, without a notice.
+
+**Cause** Only the workspace and its links were searched for rules, before the build. Bazel links external repositories into its output base, and only when it needs them.
+
+**Fix** Each input of an action is looked up in the output base, and the rules are applied to every path that its links lead through. An excluded input fails the action before anything of it is sent.
+Refusing any repository with a rule, as for the workspace, was rejected: that needs a walk of all that a repository links to, which can be `/usr`, and the output base keeps repositories that the workspace no longer has.
+
+**Open** A copy has no link to its source, if a local action or a repository rule has made it. That is part of [unobserved-copies-and-links](unobserved-copies-and-links.md).
+
+**Test** `TestExcludedInputsOfBazelAreFoundThroughLinks`, and a step of `TestBazel`.
+
+**Cost** One call of `bazel info` before each build, and a few lookups for each distinct input.
