@@ -20,3 +20,10 @@ func TestDirectoriesGetTheTimesThatATestHasLeft(t *testing.T) {
 		scriptTest{name: "ordered", script: "test first -ot second && test second -ot third", properties: "DEPENDS writer"})
 	require.NotContains(t, log, "it runs on this machine")
 }
+
+func TestDirectoryKeepsItsTimeIfATestChangesOnlyItsMode(t *testing.T) {
+	log := newComparison(t).requireResultsOfCTest("", "mkdir same filled; touch -d 2020-01-01 same filled; touch -d 2021-01-01 reference",
+		scriptTest{name: "writer", script: "chmod 700 same filled; : >filled/new"},
+		scriptTest{name: "reader", script: "test same -ot reference && test filled -nt reference", properties: "DEPENDS writer"})
+	require.NotContains(t, log, "it runs on this machine")
+}

@@ -270,7 +270,7 @@ func (p *installationPlan) applyChanges(x *transaction, staged StagedChanges, pr
 		}
 		p.notices = append(p.notices, fmt.Sprintf("another process has written %s meanwhile, so the command's version is in %s", change.Path, preservedPath))
 	}
-	if err := setDirectoryTimes(staged, p.isOutput, p.runTime); err != nil {
+	if err := setDirectoryTimes(staged, p.used, p.isOutput, p.runTime); err != nil {
 		return err
 	}
 	for _, change := range slices.Backward(p.directories) {
@@ -290,10 +290,11 @@ func syncFile(filePath string) error {
 }
 
 // setDirectoryTimes makes the directories that belong to a run no newer than the outputs of the runs that have followed it.
-func setDirectoryTimes(staged StagedChanges, isOutput map[string]bool, runTime time.Time) error {
+func setDirectoryTimes(staged StagedChanges, used userfiles.UsedFacts, isOutput map[string]bool, runTime time.Time) error {
 	directories := map[string]bool{}
 	for _, change := range staged {
-		if change.Kind == pb.FileKind_FILE_KIND_DIRECTORY {
+		// Any other directory among the changes has only got a new mode.
+		if change.Kind == pb.FileKind_FILE_KIND_DIRECTORY && (isOutput[change.Path] || used.GetFact(change.Path).GetKind() != change.Kind) {
 			directories[change.Path] = true
 		}
 		if parent := path.Dir(change.Path); isOutput[parent] {
