@@ -3,8 +3,11 @@ package backtrace
 import (
 	"cmp"
 	"debug/dwarf"
+	"encoding/binary"
 	"slices"
 	"strings"
+
+	"github.com/go-delve/delve/pkg/dwarf/op"
 )
 
 // unknownOffset makes any sum of offsets negative.
@@ -41,6 +44,11 @@ func (q nameQuery) selectDeclarations(declarations []declaration) (matches []mat
 
 func getMemberOffset(d declaration) int64 {
 	offset, isConstant := cmp.Or(d.Val(dwarf.AttrDataMemberLoc), any(int64(0))).(int64)
+	// DWARF 2 has a program that adds the offset.
+	if program, _ := d.Val(dwarf.AttrDataMemberLoc).([]byte); len(program) > 1 && op.Opcode(program[0]) == op.DW_OP_plus_uconst {
+		addend, size := binary.Uvarint(program[1:])
+		offset, isConstant = int64(addend), size == len(program)-1
+	}
 	if !isConstant || d.Val(dwarf.AttrBitSize) != nil {
 		return unknownOffset
 	}

@@ -136,6 +136,10 @@ func (v *variableScope) getOutermostFunction() *scope { return v.innermost.getOu
 func (v *variableScope) describeFrame() condition.Frame {
 	function := v.getOutermostFunction()
 	frameBase, _ := function.entry.Val(dwarf.AttrFrameBase).([]byte)
+	// In DWARF 2, GCC describes the frame base by a location list.
+	if list, isList := function.entry.Val(dwarf.AttrFrameBase).(int64); isList {
+		frameBase = v.searchLocationList(list, nil)
+	}
 	result := condition.Frame{EntryAddress: function.entryAddress, FrameBase: bytes.Clone(frameBase)}
 	entry := v.module.findFrameEntry(v.address)
 	if entry == nil {

@@ -29,6 +29,8 @@ func TestLogpointHasTheValueOfTheProgram(t *testing.T) {
 		"enumeration in C++":   {"g++ -g -x c++", "values.c", "enumerator", "{count < LIMIT} {count < mode}", "1 1"},
 		"long chain":           {"gcc -g", "values.c", "enumerator", "{chain" + strings.Repeat(".next", 100) + ".depth}", "7"},
 		"type unit":            {"g++ -g -fdebug-types-section -x c++", "values.c", "enumerator", "{chain.next->depth}", "7"},
+		"DWARF 2":              {"gcc -gdwarf-2", "values.c", "enumerator", "{count} {argument_count} {chain.next->depth}", "-1 1 7"},
+		"optimized DWARF 2":    {"gcc -gdwarf-2 -O2", "values.c", "enumerator", "{count} {chain.next->depth}", "-1 7"},
 		"discarded constant":   {"gcc -g -O1 -fPIE -pie -fdata-sections -Wl,--gc-sections", "values.c", "enumerator", "{max_depth}", "<error: max_depth is optimized out here>"},
 		"local of a coroutine": {"g++ -g -std=c++20", "coroutine.cc", "loop", "{value}", "10,11"},
 	} {
@@ -36,6 +38,26 @@ func TestLogpointHasTheValueOfTheProgram(t *testing.T) {
 			t.Parallel()
 			program := compileProgram(t, test.compiler+" "+test.file)
 			assert.Equal(t, test.expected, strings.Join(listLoggedMessages(t, program, test.file, test.marker, test.template), ","))
+		})
+	}
+}
+
+func TestComparisonConvertsAPointerToItsBaseClass(t *testing.T) {
+	t.Parallel()
+	const template = "{listener == window} {dialog_pointer == listener} {window != &dialog} {listener > window} {null_dialog == null_listener} {null_dialog == listener} " +
+		"{inner_layer == &layer} {address == dialog_pointer} {address == window} {opaque == opaque} {&unnamed == &unnamed} {runtime_error == &failure} {window->count}"
+	for _, compiler := range []string{"g++ -g", "g++ -gdwarf-2", "g++ -g -flto", "g++ -g -fdebug-types-section", "g++ -g -O2 -gsplit-dwarf", "clang++ -g"} {
+		t.Run(compiler, func(t *testing.T) {
+			t.Parallel()
+			program := compileProgram(t, compiler+" bases.cc")
+			output, err := exec.Command(program).Output()
+			require.NoError(t, err)
+			messages := listLoggedMessages(t, program, "bases.cc", "comparison", template+"|{shared_listener == &shared}|{exception == &failure}")
+			require.NotEmpty(t, messages)
+			parts := strings.Split(messages[0], "|")
+			assert.Equal(t, strings.TrimSpace(string(output)), parts[0])
+			assert.Contains(t, parts[1], "virtual or repeated base class events::Listener")
+			assert.Regexp(t, "^1$|lacks the definition of std::", parts[2])
 		})
 	}
 }

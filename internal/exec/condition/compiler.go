@@ -6,6 +6,8 @@ import (
 	"slices"
 )
 
+var comparisonOperators = []string{"==", "!=", "<", "<=", ">", ">="}
+
 // Variable is a variable, a named constant or a member.
 type Variable struct {
 	Type Type
@@ -20,6 +22,8 @@ type Scope interface {
 	FindName(name string) (Variable, error)
 	// FindMember also searches base classes and anonymous members.
 	FindMember(class Type, name string) (_ Variable, found bool, _ error)
+	// FindBaseOffsets returns what C++ adds to pointers to left and right in order to compare them. One is 0, and both are for unrelated types.
+	FindBaseOffsets(left, right Type) ([2]int64, error)
 }
 
 // term is a compiled operand. If its operator is operatorLoad and it has no format yet, it is an object of objectType. Otherwise
@@ -115,7 +119,23 @@ func (c compiler) compileTerm(tree *syntax) (term, error) {
 	if (tree.token == "+" || tree.token == "-") && (operands[0].objectType != nil || operands[1].objectType != nil) {
 		return compilePointerArithmetic(tree, operands[0], operands[1])
 	}
+	if slices.Contains(comparisonOperators, tree.token) && operands[0].objectType != nil && operands[1].objectType != nil {
+		offsets, err := c.scope.FindBaseOffsets(*operands[0].objectType, *operands[1].objectType)
+		if err != nil {
+			return term{}, err
+		}
+		operands = [2]term{addBaseOffset(operands[0], offsets[0]), addBaseOffset(operands[1], offsets[1])}
+	}
 	return compileArithmetic(tree, operands[0], operands[1])
+}
+
+// addBaseOffset leaves a null pointer null, as the conversion to a base class does.
+func addBaseOffset(pointer term, offset int64) term {
+	if offset != 0 {
+		// An Expression with && yields its second operand unless the first is 0.
+		pointer.Expression = newOperation("&&", pointerFormat, pointer.Expression, newOperation("+", pointerFormat, pointer.Expression, newConstant(pointerFormat, uint64(offset))))
+	}
+	return pointer
 }
 
 func (c compiler) compileLeaf(token string) (term, error) {
@@ -236,7 +256,7 @@ func compileArithmetic(tree *syntax, left, right term) (term, error) {
 		}
 	}
 	result := newOperation(tree.token, common, newOperation(operatorConvert, common, left.Expression), newOperation(operatorConvert, common, right.Expression))
-	if slices.Contains([]string{"==", "!=", "<", "<=", ">", ">="}, tree.token) {
+	if slices.Contains(comparisonOperators, tree.token) {
 		result.Format = intFormat
 	} else if common.IsFloat && !slices.Contains([]string{"+", "-", "*", "/"}, tree.token) {
 		return term{}, fmt.Errorf("%s needs integer operands", tree)
