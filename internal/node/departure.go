@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -82,6 +83,7 @@ func (d *departure) leavePool(ctx context.Context, timeout time.Duration) error 
 
 func (d *departure) waitForHandovers(ctx context.Context) error {
 	request, answerTime := &pb.NodeDeparture{Peer: d.self, Departure: pb.Departure_DEPARTURE_BEGUN}, time.Now()
+	logWaitOnce := sync.OnceFunc(func() { slog.Warn("waiting for the dead nodes that stay in the pool") })
 	for {
 		response, err := d.callController(ctx, request)
 		if err == nil || d.agent.CheckHealth() == nil {
@@ -95,10 +97,11 @@ func (d *departure) waitForHandovers(ctx context.Context) error {
 			return nil
 		case response.LacksSuccessors && !response.HasStayingNode:
 			return errors.New("no other node stays in service")
-		case response.LacksSuccessors && d.hasReachedSuccessor.Load():
+		case response.LacksSuccessors && d.hasReachedSuccessor.Load() && (len(response.Builds) == 0 || !response.ExpectsSuccessors):
 			return errTooFewNodes
 		case response.LacksSuccessors:
-			// The nodes that stay have failed, and may return in time for the last copies.
+			// Nodes that stay have failed, and may return in time for the last copies, the shards and their logs.
+			logWaitOnce()
 			request.Departure = pb.Departure_DEPARTURE_BEGUN
 		case len(response.Builds) == 0 && request.Departure == pb.Departure_DEPARTURE_BEGUN && d.isDrained():
 			// The artifacts are checked after the last shard has left, so the check covers every output that a build has accepted.

@@ -264,8 +264,10 @@ type LeavePoolResponse struct {
 	LacksSuccessors bool `protobuf:"varint,3,opt,name=lacks_successors,json=lacksSuccessors" json:"lacks_successors,omitempty"`
 	// With lacks_successors: another node, alive or not, is neither draining nor exiting, so the pool is not being shut down.
 	HasStayingNode bool `protobuf:"varint,4,opt,name=has_staying_node,json=hasStayingNode" json:"has_staying_node,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With lacks_successors: at least two other nodes stay, so a handover becomes possible once the dead ones return.
+	ExpectsSuccessors bool `protobuf:"varint,5,opt,name=expects_successors,json=expectsSuccessors" json:"expects_successors,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LeavePoolResponse) Reset() {
@@ -326,6 +328,13 @@ func (x *LeavePoolResponse) GetHasStayingNode() bool {
 	return false
 }
 
+func (x *LeavePoolResponse) GetExpectsSuccessors() bool {
+	if x != nil {
+		return x.ExpectsSuccessors
+	}
+	return false
+}
+
 var File_allstop_v1_handover_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_handover_proto_rawDesc = "" +
@@ -350,13 +359,14 @@ const file_allstop_v1_handover_proto_rawDesc = "" +
 	"\rNodeDeparture\x12$\n" +
 	"\x04peer\x18\x01 \x01(\v2\x10.allstop.v1.PeerR\x04peer\x123\n" +
 	"\tdeparture\x18\x02 \x01(\x0e2\x15.allstop.v1.DepartureR\tdeparture\x12)\n" +
-	"\x10lacks_successors\x18\x03 \x01(\bR\x0flacksSuccessors\"\xa1\x01\n" +
+	"\x10lacks_successors\x18\x03 \x01(\bR\x0flacksSuccessors\"\xd0\x01\n" +
 	"\x11LeavePoolResponse\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\x04R\x06builds\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
 	"isComplete\x12)\n" +
 	"\x10lacks_successors\x18\x03 \x01(\bR\x0flacksSuccessors\x12(\n" +
-	"\x10has_staying_node\x18\x04 \x01(\bR\x0ehasStayingNode2`\n" +
+	"\x10has_staying_node\x18\x04 \x01(\bR\x0ehasStayingNode\x12-\n" +
+	"\x12expects_successors\x18\x05 \x01(\bR\x11expectsSuccessors2`\n" +
 	"\x0fHandoverService\x12M\n" +
 	"\vFreezeShard\x12\x1e.allstop.v1.FreezeShardRequest\x1a\x1c.allstop.v1.FrozenShardChunk0\x012Y\n" +
 	"\x10DepartureService\x12E\n" +

@@ -40,13 +40,16 @@ func (s *departureService) LeavePool(ctx context.Context, request *pb.NodeDepart
 	if request.Peer.GetName() != name {
 		return nil, status.Errorf(codes.PermissionDenied, "%s may not announce the departure of node %q", caller, request.Peer.GetName())
 	}
-	var successorCount int
-	var hasStayingNode, isKnownToExit bool
+	var successorCount, stayingCount int
+	var isKnownToExit bool
 	for _, node := range c.registry.ListPoolNodes() {
 		if record := node.Record; record.Peer.Name == name {
 			isKnownToExit = record.IsExiting || record.Departure != pb.Departure_DEPARTURE_UNSPECIFIED
 		} else if !record.Draining {
-			if hasStayingNode = hasStayingNode || !record.IsExiting; !isDead(node) {
+			if !record.IsExiting {
+				stayingCount++
+			}
+			if !isDead(node) {
 				successorCount++
 			}
 		}
@@ -57,10 +60,11 @@ func (s *departureService) LeavePool(ctx context.Context, request *pb.NodeDepart
 			return nil, c.convertError(err)
 		}
 	}
+	builds := c.state.ListBuildsOnNode(name)
 	if request.LacksSuccessors {
-		return &pb.LeavePoolResponse{LacksSuccessors: true, HasStayingNode: hasStayingNode}, nil
+		return &pb.LeavePoolResponse{Builds: builds, LacksSuccessors: true, HasStayingNode: stayingCount > 0, ExpectsSuccessors: stayingCount >= minSuccessorCount}, nil
 	}
-	return &pb.LeavePoolResponse{Builds: c.state.ListBuildsOnNode(name), IsComplete: c.state.GetDeparture(request.Peer) == pb.Departure_DEPARTURE_COMPLETE}, nil
+	return &pb.LeavePoolResponse{Builds: builds, IsComplete: c.state.GetDeparture(request.Peer) == pb.Departure_DEPARTURE_COMPLETE}, nil
 }
 
 // absenceTracker holds since when each node that is not expected back has been silent.
