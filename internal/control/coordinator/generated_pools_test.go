@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/base/pb"
 	"allstop/internal/net/membership"
 	"allstop/internal/net/membership/membershiptest"
 )
@@ -39,6 +40,53 @@ func TestLogsWithoutAnOwnerSurviveEveryToleratedFailure(t *testing.T) {
 		owner.Health = healthDead
 		requireLogsSurviveFailures(t, pool, seed)
 	}
+}
+
+func TestLogsOfGeneratedPoolsSurviveDeparturesAndEveryToleratedFailure(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(1000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		pool := newTestPool(4+random.IntN(6), 10)
+		pool.placeThreads(nil, len(pool.nodes))
+		for _, node := range pool.nodes {
+			membershiptest.DrawStatus(random, node)
+		}
+		// The signals arrive at any step of the repair, and of each other's handovers.
+		var leaving []*pb.NodeStatus
+		repairAndExit := func() {
+			require.Empty(t, pool.repairShards(false).unreadableShards, "seed %d", seed)
+			pool.reportReady()
+			leaving = slices.DeleteFunc(leaving, func(node *pb.NodeStatus) bool {
+				if pool.hasLogOnNode(node) {
+					return false
+				}
+				node.Health = healthDead
+				return true
+			})
+		}
+		for _, index := range membershiptest.DrawLeavingNodes(random, pool.nodes) {
+			for range random.IntN(3) {
+				repairAndExit()
+			}
+			membershiptest.MarkAsLeaving(pool.nodes[index])
+			leaving = append(leaving, pool.nodes[index])
+		}
+		for range 10 {
+			repairAndExit()
+		}
+		require.Empty(t, leaving, "seed %d: these nodes would exit with logs at their timeout", seed)
+		requireLogsSurviveFailures(t, pool, seed)
+	}
+}
+
+// hasLogOnNode reports whether the controllers would tell the agent of node to wait.
+func (p *testPool) hasLogOnNode(node *pb.NodeStatus) bool {
+	isNode := func(peer *pb.Peer) bool { return peer.EqualVT(node.Record.Peer) }
+	return slices.ContainsFunc(p.shards, func(record *pb.Shard) bool {
+		return slices.ContainsFunc([]*pb.LogConfiguration{record.Current, record.Active, record.Handover.GetLog()}, func(log *pb.LogConfiguration) bool {
+			return isNode(log.GetOwner()) || slices.ContainsFunc(log.GetBackups(), isNode)
+		})
+	})
 }
 
 // requireLogsSurviveFailures repairs pool, and checks each tolerated failure by itself.

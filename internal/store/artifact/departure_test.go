@@ -40,6 +40,23 @@ func (c *testCluster) requireTolerance(refs []*pb.ArtifactRef) {
 	}
 }
 
+// startGeneratedPool returns a random pool, with a read, a synced and a backed-up artifact of each node.
+func startGeneratedPool(t *testing.T, random *rand.Rand) (*testCluster, []*pb.ArtifactRef) {
+	c := startCluster(t, 6+random.IntN(3))
+	for _, n := range c.nodes {
+		n.updateStatus(func(status *pb.NodeStatus) { membershiptest.DrawStatus(random, status) })
+	}
+	var refs []*pb.ArtifactRef
+	for index, n := range c.nodes {
+		reader, content := c.nodes[(index+1)%len(c.nodes)], fmt.Append(nil, "read", index)
+		read := n.putContent(content)
+		reader.requireContent(read, content)
+		require.NoError(t, reader.RetainArtifact(c.ctx, testBuild, read))
+		refs = append(refs, read, n.syncContent(fmt.Append(nil, "synced", index)), n.backUpContent(fmt.Append(nil, "output", index)))
+	}
+	return c, refs
+}
+
 // Only the node that is drained runs repair, so only the copies exist that a call has waited for.
 func TestCopiesOfGeneratedPoolsSurviveEveryToleratedFailure(t *testing.T) {
 	t.Parallel()
@@ -47,18 +64,7 @@ func TestCopiesOfGeneratedPoolsSurviveEveryToleratedFailure(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 1))
-			c := startCluster(t, 6+random.IntN(3))
-			for _, n := range c.nodes {
-				n.updateStatus(func(status *pb.NodeStatus) { membershiptest.DrawStatus(random, status) })
-			}
-			var refs []*pb.ArtifactRef
-			for index, n := range c.nodes {
-				reader, content := c.nodes[(index+1)%len(c.nodes)], fmt.Append(nil, "read", index)
-				read := n.putContent(content)
-				reader.requireContent(read, content)
-				require.NoError(t, reader.RetainArtifact(c.ctx, testBuild, read))
-				refs = append(refs, read, n.syncContent(fmt.Append(nil, "synced", index)), n.backUpContent(fmt.Append(nil, "output", index)))
-			}
+			c, refs := startGeneratedPool(t, random)
 			c.requireTolerance(refs)
 
 			drained := c.nodes[random.IntN(len(c.nodes))]
@@ -67,6 +73,43 @@ func TestCopiesOfGeneratedPoolsSurviveEveryToleratedFailure(t *testing.T) {
 			drained.repairUntilDrained()
 			drained.crashNode()
 			c.requireTolerance(refs)
+		})
+	}
+}
+
+// Only the leaving nodes run repair. With an odd seed they exit right after their last copies, as at their timeout.
+func TestCopiesOfGeneratedPoolsSurviveDepartures(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 2))
+			c, refs := startGeneratedPool(t, random)
+			var leaving []*testNode
+			var departures []*Departure
+			for _, index := range membershiptest.DrawLeavingNodes(random, testView{cluster: c}.ListNodes()) {
+				leaving, departures = append(leaving, c.nodes[index]), append(departures, c.nodes[index].BeginDeparture())
+			}
+			require.NotEmpty(t, leaving)
+			// The view does not show the later departures yet.
+			for index, n := range leaving {
+				n.updateStatus(membershiptest.MarkAsLeaving)
+				require.NoError(t, departures[index].SendCopies(c.ctx))
+			}
+			isComplete := seed%2 == 0
+			handedOver := slices.DeleteFunc(slices.Clone(refs), func(ref *pb.ArtifactRef) bool {
+				return !isComplete || !slices.ContainsFunc(leaving, func(n *testNode) bool { return n.hasIntactFile(ref) })
+			})
+			for _, n := range leaving {
+				if isComplete {
+					n.repairUntilDrained()
+				}
+				n.crashNode()
+			}
+			for _, ref := range refs {
+				require.NotEmpty(t, c.listNodesWithFile(ref), "no copy of an artifact of %s is left", ref.GetNode())
+			}
+			c.requireTolerance(handedOver)
 		})
 	}
 }

@@ -27,6 +27,31 @@ func DrawStatus(random *rand.Rand, node *pb.NodeStatus) {
 	}
 }
 
+// DrawLeavingNodes returns the indexes of a random number of nodes that get SIGTERM together. At least two nodes with a working disk stay in service.
+func DrawLeavingNodes(random *rand.Rand, nodes []*pb.NodeStatus) (indexes []int) {
+	stayingCount := 0
+	for _, index := range random.Perm(len(nodes)) {
+		if stayingCount < 2 && isInService(nodes[index]) {
+			stayingCount++
+		} else {
+			indexes = append(indexes, index)
+		}
+	}
+	if stayingCount < 2 {
+		return nil
+	}
+	return indexes[:1+random.IntN(len(indexes))]
+}
+
+// MarkAsLeaving changes node as the controllers do when its agent has announced its departure.
+func MarkAsLeaving(node *pb.NodeStatus) {
+	node.Record.Draining, node.Record.Departure = true, pb.Departure_DEPARTURE_BEGUN
+}
+
+func isInService(node *pb.NodeStatus) bool {
+	return node.Health == pb.NodeHealth_NODE_HEALTH_ALIVE && !node.Record.Draining && node.Impairment.GetKind() != pb.ImpairmentKind_IMPAIRMENT_KIND_DISK
+}
+
 // ListToleratedFailures returns the indexes of the nodes of each group that docs/guarantees.md lets fail at once. It
 // follows that page instead of the product's rule. Each node must have a zone.
 func ListToleratedFailures(nodes []*pb.NodeStatus) (groups [][]int) {
@@ -38,9 +63,7 @@ func ListToleratedFailures(nodes []*pb.NodeStatus) (groups [][]int) {
 		}
 		return indexes
 	}
-	inService := selectNodes(func(node *pb.NodeStatus) bool {
-		return node.Health == pb.NodeHealth_NODE_HEALTH_ALIVE && !node.Record.Draining && node.Impairment.GetKind() != pb.ImpairmentKind_IMPAIRMENT_KIND_DISK
-	})
+	inService := selectNodes(isInService)
 	for first := range nodes {
 		if len(inService) >= 3 {
 			groups = append(groups, []int{first})
