@@ -48,6 +48,7 @@ func New(config *Config) (*Client, error) {
 	fetcher := newRevocationFetcher(dialer, credentials, config.Controllers)
 	router := newRouter(config.Controllers, fetcher.connectController, dialer.CountTraffic())
 	router.callEarly, router.reloadControllers, router.isTemporary = fetcher.callEarly, config.reloadControllers, config.IsTemporary
+	router.isOwnRevocation = credentials.IsOwnRevocation
 	router.poolIdentity = cmp.Or(config.PoolIdentity, router.poolIdentity)
 	fetcher.recordContact = func() { router.hasContact.Store(true) }
 	return &Client{config: config, dialer: dialer, router: router, user: credentials.GetIdentity()}, nil

@@ -70,6 +70,8 @@ type router struct {
 	// callEarly is as revocationFetcher.callEarly.
 	callEarly  func(address string, call earlyCall) error
 	getTraffic func(address string) *transport.Traffic
+	// isOwnRevocation is as identity.Credentials.IsOwnRevocation.
+	isOwnRevocation func(errorText string) bool
 	// announceWait receives a line for the user with the reason for a long wait.
 	announceWait func(text string)
 	timeouts     timeouts
@@ -124,7 +126,7 @@ func newRouter(controllers []string, connect func(string) (grpc.ClientConnInterf
 	}
 	return &router{
 		controllers: shuffled, connect: connect, callEarly: callEarly, getTraffic: getTraffic, announceWait: func(string) {}, timeouts: defaultTimeouts,
-		poolIdentity: &PoolIdentity{}, poolKnowledge: &poolKnowledge{},
+		poolIdentity: &PoolIdentity{}, poolKnowledge: &poolKnowledge{}, isOwnRevocation: func(string) bool { return false },
 	}
 }
 
@@ -300,7 +302,8 @@ func (r *router) lookUpRoute(ctx context.Context, build ids.Build, candidates []
 	slices.Sort(failures)
 	// gRPC keeps only the text of the error of a dial.
 	isOutage := func(failure string) bool { return !strings.Contains(failure, transport.ErrRefused.Error()) }
-	if !slices.ContainsFunc(failures, isOutage) {
+	// A revocation is permanent, so a controller that is down now will refuse the certificate too.
+	if !slices.ContainsFunc(failures, isOutage) || slices.ContainsFunc(failures, r.isOwnRevocation) {
 		return route{}, status.Errorf(codes.PermissionDenied, "no controller accepts the connection:%s", strings.Join(failures, ""))
 	}
 	return route{}, status.Errorf(codes.Unavailable, "no controller is available:%s", strings.Join(failures, ""))

@@ -172,6 +172,11 @@ func (p *Pool) listControllerAddresses() string {
 	return strings.Join(addresses, ",")
 }
 
+// WriteUserConfig returns the path of a client configuration for the user name, with all controllers.
+func (p *Pool) WriteUserConfig(name string) string {
+	return p.issueCredentials("user", name, "--controllers", p.listControllerAddresses())
+}
+
 // WriteControllerConfig returns the path of a user's client configuration that names only controller.
 func (p *Pool) WriteControllerConfig(controller *Daemon) string {
 	return p.issueCredentials("user", "user-of-"+controller.Name, "--controllers", controller.host+daemonPort)

@@ -16,11 +16,28 @@ type buildService struct {
 }
 
 func (s *buildService) WatchBuild(request *pb.WatchBuildRequest, stream grpc.ServerStreamingServer[pb.BuildProgress]) error {
-	c, ctx := s.controller, stream.Context()
+	c := s.controller
+	ctx, cancel := context.WithCancelCause(stream.Context())
+	defer cancel(nil)
 	access, err := c.routeBuild(ctx, request.Build)
 	if err != nil {
 		return err
 	}
+	// A build can be silent for any time. The revocation of a serial number closes the connection instead,
+	// so that a client with a renewed certificate repeats the call.
+	accessByName := access
+	accessByName.user.Serial = ""
+	go func() { cancel(c.waitForAccessLoss(ctx, accessByName)) }()
+	err = s.sendProgress(ctx, access, request, stream)
+	if err != nil && ctx.Err() != nil && stream.Context().Err() == nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// sendProgress serves WatchBuild until ctx ends.
+func (s *buildService) sendProgress(ctx context.Context, access buildAccess, request *pb.WatchBuildRequest, stream grpc.ServerStreamingServer[pb.BuildProgress]) (err error) {
+	c := s.controller
 	send := authorizeStream(c, access, func(progress *pb.BuildProgress) error {
 		if progress.Status != nil {
 			progress = &pb.BuildProgress{Lines: progress.Lines, Spans: progress.Spans, Status: c.addCoordinatorAddress(progress.Status)}

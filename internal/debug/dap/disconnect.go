@@ -2,7 +2,6 @@ package dap
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -108,10 +107,10 @@ func (a *adapter) handleTerminate(request *request) (any, error) {
 	}
 	return enqueueTask(a.commands, request, func(ctx context.Context) (any, error) {
 		a.mutex.Lock()
-		pool := a.pool
+		pool, hasEnded := a.pool, a.hasEnded
 		session, err := a.getSession()
 		a.mutex.Unlock()
-		if errors.Is(err, errEnded) {
+		if hasEnded {
 			return nil, nil
 		}
 		if err != nil {
@@ -157,12 +156,12 @@ func (a *adapter) leaveBuild(ctx context.Context, session *debugger.Session, rea
 func (a *adapter) endSession(explanation string) {
 	if !a.hasEnded {
 		a.writeConsole(explanation)
-		a.announceTermination()
+		a.announceTermination(errDisconnected)
 	}
 }
 
-func (a *adapter) announceTermination() {
-	a.hasEnded, a.stop = true, nil
-	a.respondToResume(errEnded)
+func (a *adapter) announceTermination(endErr error) {
+	a.hasEnded, a.endErr, a.stop = true, endErr, nil
+	a.respondToResume(endErr)
 	a.writer.writeEvent("terminated", godap.TerminatedEventBody{})
 }

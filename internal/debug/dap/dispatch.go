@@ -108,7 +108,7 @@ func (a *adapter) sendResponse(request *request, body any, err error) {
 func (a *adapter) getSession() (*debugger.Session, error) {
 	switch {
 	case a.hasEnded:
-		return nil, errEnded
+		return nil, a.endErr
 	case a.session == nil:
 		return nil, errNoBuild
 	}

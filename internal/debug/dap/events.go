@@ -258,5 +258,5 @@ func (a *adapter) announceEnd(status *pb.BuildStatus) {
 	a.writeConsole(fmt.Sprintf("Build %s %s.", summary.Build, summary.State))
 	a.writer.writeEvent("allstop/build", summary)
 	a.writer.writeEvent("exited", godap.ExitedEventBody{ExitCode: client.GetExitCode(status)})
-	a.announceTermination()
+	a.announceTermination(errEnded)
 }

@@ -24,8 +24,9 @@ type lifecycle struct {
 	isStarted bool
 	// startRequest is the request that waits for the coordinator to start the build, or nil.
 	startRequest *request
-	// hasEnded is set once the terminated event is sent.
+	// hasEnded is set once the terminated event is sent, and endErr answers the requests that follow it.
 	hasEnded  bool
+	endErr    error
 	isClosing bool
 	// cancelOpening is set while a launch or attach request opens the session.
 	cancelOpening context.CancelFunc

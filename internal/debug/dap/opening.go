@@ -94,7 +94,7 @@ func (a *adapter) finishLateOpening(ctx context.Context, o *opening) {
 			exitCode = exitProgramError
 		}
 		a.writer.writeEvent("exited", godap.ExitedEventBody{ExitCode: exitCode})
-		a.announceTermination()
+		a.announceTermination(errDisconnected)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -205,4 +206,11 @@ func (c *Credentials) VerifyPeer(certificate *x509.Certificate) (Identity, error
 		return Identity{}, fmt.Errorf("certificate %s of %s has been revoked", peer.Serial, peer)
 	}
 	return peer, nil
+}
+
+// IsOwnRevocation reports whether errorText contains the error of a peer's VerifyPeer for the revocation of the current certificate.
+// It skips the name, whose quotes gRPC escapes.
+func (c *Credentials) IsOwnRevocation(errorText string) bool {
+	_, reason, _ := strings.Cut(errorText, "certificate "+c.GetIdentity().Serial+" of ")
+	return strings.Contains(reason, "has been revoked")
 }
