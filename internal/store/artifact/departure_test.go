@@ -80,7 +80,7 @@ func TestCopiesOfGeneratedPoolsSurviveEveryToleratedFailure(t *testing.T) {
 // Only the leaving nodes run repair. With an odd seed they exit right after their last copies, as at their timeout.
 func TestCopiesOfGeneratedPoolsSurviveDepartures(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(12) {
+	for seed := range uint64(20) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 2))
@@ -91,12 +91,14 @@ func TestCopiesOfGeneratedPoolsSurviveDepartures(t *testing.T) {
 				leaving, departures = append(leaving, c.nodes[index]), append(departures, c.nodes[index].BeginDeparture())
 			}
 			require.NotEmpty(t, leaving)
-			// The view does not show the later departures yet.
+			isComplete := seed%2 == 0
 			for index, n := range leaving {
-				n.updateStatus(membershiptest.MarkAsLeaving)
+				// The view does not show the later departures yet, and may never show an incomplete one.
+				if isComplete || random.IntN(2) == 0 {
+					n.updateStatus(membershiptest.MarkAsLeaving)
+				}
 				require.NoError(t, departures[index].SendCopies(c.ctx))
 			}
-			isComplete := seed%2 == 0
 			handedOver := slices.DeleteFunc(slices.Clone(refs), func(ref *pb.ArtifactRef) bool {
 				return !isComplete || !slices.ContainsFunc(leaving, func(n *testNode) bool { return n.hasIntactFile(ref) })
 			})

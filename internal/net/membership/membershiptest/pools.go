@@ -40,7 +40,8 @@ func DrawLeavingNodes(random *rand.Rand, nodes []*pb.NodeStatus) (indexes []int)
 	if stayingCount < 2 {
 		return nil
 	}
-	return indexes[:1+random.IntN(len(indexes))]
+	// More than half of the draws leave only those two, since a smaller group rarely has all copies of anything.
+	return indexes[:min(len(indexes), 1+random.IntN(2*len(indexes)))]
 }
 
 // MarkAsLeaving changes node as the controllers do when its agent has announced its departure.
