@@ -14,5 +14,6 @@ Tier 3. Status: partly fixed (a crash right after the confirmation can still dro
 
 **Cost.** A repeated request can have a line in two logs.
 
-**Left.** A daemon's log has a queue, so a crash just after the answer can drop the line. `allstop audit` still has the record. That was not observed, and no test can time a crash into that window.
+**Left.** A daemon's log has a queue, so a crash just after the answer can drop the line. `allstop audit` still has the record. That reproduces every time if the reader of the log is behind: `TestConfirmedAuditRecordIsLoggedDespiteASlowReaderAndACrash` (test/operations) fills its pipe, and is expected to fail.
+Waiting for the write would let a stalled reader block every change and submission. Repeating the lines at a restart needs a stored position in the log. Neither was built.
 Logging on every controller as it applies an entry was rejected: each restart would repeat the lines since the last snapshot.

@@ -13,7 +13,7 @@ A later change covers a disk that has room again at the command's end. While it 
 
 **Open.** A refused `fallocate` uses no space, and a shortage can lie between two measurements. If the command also discards the error message, the node has no evidence, and accepts and may cache the result. It would have to trace the result of every write, which was not attempted. A test that has used a node's network and hides the error keeps its result if the disk has room at its end ([recheck-18](recheck-18.md)).
 
-**Test.** `TestCommandThatIgnoresAFullDiskYieldsNoTruncatedOutput`, `TestCommandThatReportsNoSpaceAndSucceedsIsRepeatedAndNotCached`, `TestCommandIsRepeatedIfTheDiskWasFullWhileItRan`, and the expected failure `TestSilentWriteErrorThatLeavesFreeSpaceIsNoticed` (test/operations).
+**Test.** `TestCommandThatIgnoresAFullDiskYieldsNoTruncatedOutput`, `TestCommandThatReportsNoSpaceAndSucceedsIsRepeatedAndNotCached`, `TestCommandIsRepeatedIfTheDiskWasFullWhileItRan`, and `TestSilentWriteErrorThatLeavesFreeSpaceChangesNoOutput` (test/operations).
 
 **Cost.** One `statfs` for each command. A successful command that prints that text, or during which the disk was full, runs again. One that ends with under 256 KiB or 16 inodes free fails if no other node can take it. One that meets a briefly full disk in four consecutive runs fails too ([recheck-17](recheck-17.md)).
 
@@ -22,3 +22,5 @@ A later change covers a disk that has room again at the command's end. While it 
 **Ended.** Forks, kills for memory, host paths and asynchronous I/O are fixed, and a thread with another tracer is impossible: see [watched-commands.md](../watched-commands.md).
 
 **Checked by an independent model,** for the second tracer: see [the review](../review-of-watched-commands.md).
+
+**The case that is left** has a test, which is expected to fail: `TestRefusedWriteOfACommandThatTracesItselfGivesNoResult` (test/recovery). A command on the disk calls `PTRACE_TRACEME` and ignores a refused `fallocate`. Its result is accepted, while the same run without that call is discarded.
