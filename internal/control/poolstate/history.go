@@ -31,7 +31,8 @@ func (*State) EncodeMarkerCommand(restoredIndexes []uint64, isGroupRestart bool)
 
 func (s *State) addMarker(command *pb.PoolCommand) {
 	// Each controller proposes a marker for the same restore, and one may be committed long after the pool has accepted new builds.
-	if slices.ContainsFunc(command.RestoredIndexes, func(index uint64) bool { return slices.Contains(s.restoredIndexes, index) }) {
+	// Only the longest log identifies the restore: an empty, damaged or older one beside it may have been declared in the previous restore too.
+	if len(command.RestoredIndexes) > 0 && slices.Contains(s.restoredIndexes, slices.Max(command.RestoredIndexes)) {
 		s.markers = poolhistory.AppendMarker(s.getHistory(), &pb.HistoryMarker{Id: command.GetAddMarker()})
 		return
 	}

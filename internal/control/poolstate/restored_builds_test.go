@@ -49,6 +49,21 @@ func TestLateMarkerOfTheSameRestoreFailsNoBuild(t *testing.T) {
 	require.True(t, hasFailed(), "another restore")
 }
 
+func TestRestoreCountsAlthoughItRepeatsAShorterLog(t *testing.T) {
+	s := newTestState(t)
+	s.applyMarker(1, 7)
+	build := s.applyCommand(buildSubmission("ada", "upload", 1)).Record.Id
+	getEnd := func() *pb.BuildEnd {
+		record, err := s.FindBuild(build)
+		require.NoError(t, err)
+		return record.End
+	}
+	s.applyMarker(1)
+	require.Nil(t, getEnd(), "a late marker of the controller with the empty log")
+	s.applyMarker(1, 20)
+	require.NotNil(t, getEnd())
+}
+
 // applyMarker applies the marker of a restart of all controllers.
 func (s *testState) applyMarker(restoredIndexes ...uint64) {
 	marker, err := s.EncodeMarkerCommand(restoredIndexes, true)
