@@ -20,6 +20,9 @@ import (
 // ErrUnsafeChange means that a change of the members would leave the group without a quorum.
 var ErrUnsafeChange = errors.New("the change would leave no quorum")
 
+// ErrObsoleteChange means that a change of the members has ended, because its caller no longer requested it.
+var ErrObsoleteChange = errors.New("a later request has changed the same controller")
+
 // RefusedChangeError has the result of Config.CheckVoterChange.
 type RefusedChangeError struct{ error }
 
@@ -30,9 +33,9 @@ type memberChange struct {
 }
 
 // AddMember adds a learner, waits until it is ready, and makes it a voter. For an existing member it
-// changes the address. After a RefusedChangeError, the learner has been removed.
-func (n *Node) AddMember(ctx context.Context, name, address string) error {
-	err := n.changeMembers(ctx, func(status *Status) (*memberChange, bool, error) {
+// changes the address. After a RefusedChangeError, the learner has been removed. isObsolete is as in changeMembers.
+func (n *Node) AddMember(ctx context.Context, name, address string, isObsolete func() bool) error {
+	err := n.changeMembers(ctx, isObsolete, func(status *Status) (*memberChange, bool, error) {
 		member, found := status.FindMember(name)
 		switch {
 		case !found:
@@ -45,7 +48,7 @@ func (n *Node) AddMember(ctx context.Context, name, address string) error {
 		return nil, !member.Learner, nil
 	})
 	if _, isRefused := errors.AsType[RefusedChangeError](err); isRefused {
-		return errors.Join(err, n.RemoveMember(ctx, name))
+		return errors.Join(err, n.RemoveMember(ctx, name, nil))
 	}
 	return err
 }
@@ -81,8 +84,9 @@ func (s *Status) ListVoterZones() map[string]string {
 }
 
 // RemoveMember removes a member, if there is one of that name. It returns once the others can restart without that member.
-func (n *Node) RemoveMember(ctx context.Context, name string) error {
-	err := n.changeMembers(ctx, func(status *Status) (*memberChange, bool, error) {
+// isObsolete is as in changeMembers.
+func (n *Node) RemoveMember(ctx context.Context, name string, isObsolete func() bool) error {
+	err := n.changeMembers(ctx, isObsolete, func(status *Status) (*memberChange, bool, error) {
 		removed, found := status.FindMember(name)
 		if !found {
 			return nil, true, nil
@@ -157,7 +161,9 @@ func (n *Node) commitNewestConfiguration() {
 
 // changeMembers proposes the changes that plan derives from the status, until plan is done or fails.
 // A change applies only to the configuration that it was planned for, so repeating it is safe.
-func (n *Node) changeMembers(ctx context.Context, plan func(*Status) (change *memberChange, done bool, err error)) error {
+// isObsolete, unless it is nil, runs once the state machine has all commands that precede that configuration, and refuses
+// the change with ErrObsoleteChange. A promotion undoes no other change, and needs no check.
+func (n *Node) changeMembers(ctx context.Context, isObsolete func() bool, plan func(*Status) (change *memberChange, done bool, err error)) error {
 	committed, err := n.readCommittedPosition(ctx)
 	if err != nil {
 		return err
@@ -174,6 +180,17 @@ func (n *Node) changeMembers(ctx context.Context, plan func(*Status) (change *me
 		}
 		delay := tickInterval // The progress of a disk does not close changed.
 		if change != nil {
+			if change.kind != raftpb.ConfChangeAddNode && isObsolete != nil {
+				// The status can have a peer's configuration, which this member has not applied yet.
+				if status.ConfigurationIndex > committed.index {
+					if err := n.SynchronizeState(ctx); err != nil {
+						return err
+					}
+				}
+				if isObsolete() {
+					return ErrObsoleteChange
+				}
+			}
 			delay *= proposalRetryTicks
 			if err := n.proposeMemberChange(ctx, status, change); err != nil {
 				return err

@@ -112,26 +112,26 @@ func TestMembersAreAddedAndRemoved(t *testing.T) {
 	first := group.members[0]
 	commands := generateCommands("command", 40)
 	first.proposeCommands(commands...)
-	require.ErrorIs(t, first.node.RemoveMember(t.Context(), first.name), ErrUnsafeChange)
+	require.ErrorIs(t, first.node.RemoveMember(t.Context(), first.name, nil), ErrUnsafeChange)
 
 	// A member that never starts stays a learner, and costs no availability.
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	absent := group.addMember()
-	require.ErrorIs(t, first.node.AddMember(ctx, absent.name, absent.proxy.GetAddress()), context.DeadlineExceeded)
+	require.ErrorIs(t, first.node.AddMember(ctx, absent.name, absent.proxy.GetAddress(), nil), context.DeadlineExceeded)
 	require.Equal(t, commands, first.readCommands())
-	require.NoError(t, first.node.RemoveMember(t.Context(), absent.name))
+	require.NoError(t, first.node.RemoveMember(t.Context(), absent.name, nil))
 
 	second, third := group.addMember(), group.addMember()
 	for _, member := range []*testMember{second, third} {
 		member.startNode()
 		member.waitForReason("an administrator must add it")
-		require.NoError(t, first.node.AddMember(t.Context(), member.name, member.proxy.GetAddress()))
+		require.NoError(t, first.node.AddMember(t.Context(), member.name, member.proxy.GetAddress(), nil))
 	}
 	first.waitForStatus(func(status *Status) bool {
 		return !slices.ContainsFunc(status.Members, func(member Member) bool { return !member.Ready })
 	})
-	require.NoError(t, first.node.RemoveMember(t.Context(), first.name))
+	require.NoError(t, first.node.RemoveMember(t.Context(), first.name, nil))
 	first.waitForReason("is not one of the pool's controllers")
 	first.stop()
 	second.proposeCommands("after removal")

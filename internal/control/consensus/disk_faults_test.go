@@ -45,7 +45,7 @@ func TestRemovalDoesNotCountAStalledDisk(t *testing.T) {
 			caller.readCommands()
 			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 			defer cancel()
-			require.ErrorIs(t, caller.node.RemoveMember(ctx, group.members[0].name), ErrUnsafeChange)
+			require.ErrorIs(t, caller.node.RemoveMember(ctx, group.members[0].name, nil), ErrUnsafeChange)
 			caller.proposeCommands("after refusal")
 		})
 	}

@@ -151,7 +151,7 @@ func TestDiskFromTimeAsSoleVoterDoesNotFormOwnGroup(t *testing.T) {
 	first.waitUntilReady()
 	second := group.addMember()
 	second.startNode()
-	require.NoError(t, first.node.AddMember(t.Context(), second.name, second.proxy.GetAddress()))
+	require.NoError(t, first.node.AddMember(t.Context(), second.name, second.proxy.GetAddress(), nil))
 	second.proposeCommands("first")
 	first.stop()
 	second.stop()

@@ -16,7 +16,7 @@ func TestFollowerLearnsOfTheLeadersRemovalFromItsStatus(t *testing.T) {
 	// Without the leader's disk, the removal is not committed until the follower has acknowledged it and stopped.
 	resumeDisk := leader.stallDisk()
 	results := make(chan error, 1)
-	go func() { results <- leader.node.RemoveMember(t.Context(), leader.name) }()
+	go func() { results <- leader.node.RemoveMember(t.Context(), leader.name, nil) }()
 	require.Eventually(t, func() bool {
 		hasAcknowledged, err := leader.node.callAction(t.Context(), func(done chan<- outcome) {
 			status := leader.node.raft.Status()

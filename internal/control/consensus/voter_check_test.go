@@ -27,7 +27,7 @@ func TestConcurrentAdditionsAreCheckedOneAfterTheOther(t *testing.T) {
 	for index, member := range added {
 		member.startNode()
 		go func() {
-			results <- group.members[index].node.AddMember(t.Context(), member.name, member.proxy.GetAddress())
+			results <- group.members[index].node.AddMember(t.Context(), member.name, member.proxy.GetAddress(), nil)
 		}()
 	}
 	require.EqualError(t, errors.Join(<-results, <-results), "too many voters")

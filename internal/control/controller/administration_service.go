@@ -128,10 +128,10 @@ func (s *administrationService) AddController(ctx context.Context, request *pb.A
 	if err := c.checkZoneOfAddition(ctx, consensus.Member{Name: request.Name, Address: request.Address}); err != nil {
 		return nil, err
 	}
-	err = c.changeMember(ctx, request.Name, newAuditRecord(user, "add controller", 0, request.Name+" "+request.Address), func() (bool, error) {
+	err = c.changeMember(ctx, request.Name, newAuditRecord(user, "add controller", 0, request.Name+" "+request.Address), func(isObsolete func() bool) (bool, error) {
 		ctx, cancel := context.WithTimeout(ctx, memberChangeTimeout)
 		defer cancel()
-		err := c.raft.AddMember(ctx, request.Name, request.Address)
+		err := c.raft.AddMember(ctx, request.Name, request.Address, isObsolete)
 		if errors.Is(err, context.DeadlineExceeded) {
 			// The controller stays a learner, so this is no refusal.
 			return false, status.Errorf(codes.DeadlineExceeded, "controller %s at %s has not caught up within %v, and does not vote; check its log, then add it again or remove it",
@@ -148,10 +148,10 @@ func (s *administrationService) RemoveController(ctx context.Context, request *p
 	if err != nil {
 		return nil, err
 	}
-	err = c.changeMember(ctx, request.Name, newAuditRecord(user, "remove controller", 0, request.Name), func() (bool, error) {
+	err = c.changeMember(ctx, request.Name, newAuditRecord(user, "remove controller", 0, request.Name), func(isObsolete func() bool) (bool, error) {
 		ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 		defer cancel()
-		err := c.raft.RemoveMember(ctx, request.Name)
+		err := c.raft.RemoveMember(ctx, request.Name, isObsolete)
 		return isRefusedChange(err), c.convertError(err)
 	})
 	return c.listControllers(), err

@@ -149,7 +149,12 @@ func (c *controller) updateOwnAddress(ctx context.Context, status *consensus.Sta
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	if err := c.raft.AddMember(ctx, c.name, c.config.AdvertiseAddress); err != nil {
+	isRemoved := func() bool {
+		current, _ := c.raft.GetStatus()
+		_, found := current.FindMember(c.name)
+		return !found
+	}
+	if err := c.raft.AddMember(ctx, c.name, c.config.AdvertiseAddress, isRemoved); err != nil {
 		slog.Warn("cannot store the advertised address", "address", c.config.AdvertiseAddress, "error", err)
 	}
 }

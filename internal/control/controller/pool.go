@@ -74,7 +74,7 @@ func (c *controller) convertError(err error) error {
 		return status.Error(codes.NotFound, err.Error())
 	case errors.Is(err, poolstate.ErrOvertaken):
 		return status.Error(codes.Aborted, err.Error())
-	case errors.Is(err, poolstate.ErrConflict), errors.Is(err, poolstate.ErrStampExpired), isRefusedChange(err):
+	case errors.Is(err, poolstate.ErrConflict), errors.Is(err, poolstate.ErrStampExpired), errors.Is(err, consensus.ErrObsoleteChange), isRefusedChange(err):
 		return status.Error(codes.FailedPrecondition, err.Error())
 	case errors.Is(err, poolstate.ErrLimit):
 		return status.Error(codes.ResourceExhausted, err.Error())

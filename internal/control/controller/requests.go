@@ -51,17 +51,18 @@ func (c *controller) applyRequest(ctx context.Context, subject string, record *p
 }
 
 // changeMember saves record and calls change, which must be idempotent, unless a later request has changed the
-// controller called name. It withdraws the record if the change is refused.
-func (c *controller) changeMember(ctx context.Context, name string, record *pb.AuditRecord, change func() (isRefused bool, err error)) error {
+// controller called name. It withdraws the record if the change is refused. The argument of change reports a request that arrives meanwhile.
+func (c *controller) changeMember(ctx context.Context, name string, record *pb.AuditRecord, change func(isObsolete func() bool) (isRefused bool, err error)) error {
 	command := newAuditCommand(record)
 	if err := c.stampCommand(ctx, "controller "+name, command); err != nil {
 		return err
 	}
+	isObsolete := func() bool { return c.state.IsSuperseded(command.Request) }
 	switch result, err := c.applyClientCommand(ctx, command); {
 	case errors.Is(result.Err, poolstate.ErrSuperseded):
 		return nil
 	case errors.Is(result.Err, poolstate.ErrRepeated):
-		isRefused, err := change()
+		isRefused, err := change(isObsolete)
 		if !isRefused {
 			logAuditRecord(record) // As in applyAuditedCommand
 		}
@@ -69,7 +70,7 @@ func (c *controller) changeMember(ctx context.Context, name string, record *pb.A
 	case err != nil:
 		return err
 	}
-	isRefused, err := change()
+	isRefused, err := change(isObsolete)
 	if isRefused {
 		withdrawal := &pb.PoolCommand{Kind: &pb.PoolCommand_WithdrawAuditRecord{WithdrawAuditRecord: record}}
 		_ = c.waitForAuditWrite(ctx, c.startAuditWrite(withdrawal, nil)) // The write goes on after a failure.

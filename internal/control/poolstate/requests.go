@@ -40,6 +40,13 @@ func NewStampedRequest(stamp *pb.RequestStamp, subject string) *pb.StampedReques
 	return &pb.StampedRequest{Stamp: stamp, SubjectHash: hash.Sum64()}
 }
 
+// IsSuperseded reports whether another request with the subject of request, which has been applied, may have followed it.
+func (s *State) IsSuperseded(request *pb.StampedRequest) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return !errors.Is(s.checkRequest(request), ErrRepeated)
+}
+
 // checkRequest returns nil if a command with request, which may be nil, is to be applied.
 func (s *State) checkRequest(request *pb.StampedRequest) (err error) {
 	if request == nil {
