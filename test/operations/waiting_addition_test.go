@@ -23,7 +23,7 @@ func TestRemovalEndsTheWaitingAdditionOfAController(t *testing.T) {
 	}
 	waitForResult := startAddition()
 	require.NotContains(t, p.runClient("controllers", "remove", added.name), added.address)
-	requireRefusal(t, waitForResult(), 3, "a later request has changed the same controller")
+	requireRefusal(t, waitForResult(), 2, "a later request has changed the same controller")
 	require.NotContains(t, p.runClient("controllers"), added.address)
 
 	// A second addition does not end the first.
