@@ -8,6 +8,7 @@ import "allstop/internal/base/pb"
 // getLoad takes no lock of a build.
 func (n *node) getLoad() *pb.NodeLoad {
 	load := &pb.NodeLoad{FreeSlots: n.countFreeSlots(), UserDemands: map[string]float32{}, Impairment: n.health.GetImpairment(), CpuUsage: n.health.GetCPUUsage()}
+	load.CopyProtection = n.artifacts.GetCopyProtection()
 	for _, b := range n.listBuilds() {
 		use, threadCount := b.commands.GetSlotUse(), uint32(max(b.threadCount.Load(), 0))
 		slotCount, buildCount := uint32(use.RunningCount+use.QueuedCount+use.YieldedCount), min(threadCount, 1)

@@ -479,9 +479,11 @@ type NodeLoad struct {
 	LowSlotDemand uint32 `protobuf:"varint,80,opt,name=low_slot_demand,json=lowSlotDemand" json:"low_slot_demand,omitempty"`
 	LowBuildCount uint32 `protobuf:"varint,81,opt,name=low_build_count,json=lowBuildCount" json:"low_build_count,omitempty"`
 	// The builds that have a demand.
-	SlotUses      []*SlotUse `protobuf:"bytes,82,rep,name=slot_uses,json=slotUses" json:"slot_uses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SlotUses []*SlotUse `protobuf:"bytes,82,rep,name=slot_uses,json=slotUses" json:"slot_uses,omitempty"`
+	// Absent if the node has had no artifacts to repair yet.
+	CopyProtection *CopyProtection `protobuf:"bytes,83,opt,name=copy_protection,json=copyProtection" json:"copy_protection,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeLoad) Reset() {
@@ -584,6 +586,77 @@ func (x *NodeLoad) GetSlotUses() []*SlotUse {
 	return nil
 }
 
+func (x *NodeLoad) GetCopyProtection() *CopyProtection {
+	if x != nil {
+		return x.CopyProtection
+	}
+	return nil
+}
+
+// CopyProtection lists the failures for which the synced and backed-up artifacts of one node have got their copies.
+type CopyProtection struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many arbitrary nodes may fail at once.
+	NodeCount uint32 `protobuf:"varint,1,opt,name=node_count,json=nodeCount" json:"node_count,omitempty"`
+	// Each artifact has a copy outside any one zone.
+	CoversZone bool `protobuf:"varint,2,opt,name=covers_zone,json=coversZone" json:"covers_zone,omitempty"`
+	// Each artifact has a copy on a node that is no spot node.
+	CoversSpotNodes bool `protobuf:"varint,3,opt,name=covers_spot_nodes,json=coversSpotNodes" json:"covers_spot_nodes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *CopyProtection) Reset() {
+	*x = CopyProtection{}
+	mi := &file_allstop_v1_pool_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyProtection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyProtection) ProtoMessage() {}
+
+func (x *CopyProtection) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyProtection.ProtoReflect.Descriptor instead.
+func (*CopyProtection) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CopyProtection) GetNodeCount() uint32 {
+	if x != nil {
+		return x.NodeCount
+	}
+	return 0
+}
+
+func (x *CopyProtection) GetCoversZone() bool {
+	if x != nil {
+		return x.CoversZone
+	}
+	return false
+}
+
+func (x *CopyProtection) GetCoversSpotNodes() bool {
+	if x != nil {
+		return x.CoversSpotNodes
+	}
+	return false
+}
+
 // SlotUse divides the demand of one build for CPU slots.
 type SlotUse struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -598,7 +671,7 @@ type SlotUse struct {
 
 func (x *SlotUse) Reset() {
 	*x = SlotUse{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[3]
+	mi := &file_allstop_v1_pool_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +683,7 @@ func (x *SlotUse) String() string {
 func (*SlotUse) ProtoMessage() {}
 
 func (x *SlotUse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[3]
+	mi := &file_allstop_v1_pool_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +696,7 @@ func (x *SlotUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotUse.ProtoReflect.Descriptor instead.
 func (*SlotUse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SlotUse) GetBuild() ids.Build {
@@ -668,7 +741,7 @@ type FreeSlots struct {
 
 func (x *FreeSlots) Reset() {
 	*x = FreeSlots{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[4]
+	mi := &file_allstop_v1_pool_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +753,7 @@ func (x *FreeSlots) String() string {
 func (*FreeSlots) ProtoMessage() {}
 
 func (x *FreeSlots) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[4]
+	mi := &file_allstop_v1_pool_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +766,7 @@ func (x *FreeSlots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreeSlots.ProtoReflect.Descriptor instead.
 func (*FreeSlots) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FreeSlots) GetCount() uint32 {
@@ -730,7 +803,7 @@ type Impairment struct {
 
 func (x *Impairment) Reset() {
 	*x = Impairment{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[5]
+	mi := &file_allstop_v1_pool_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +815,7 @@ func (x *Impairment) String() string {
 func (*Impairment) ProtoMessage() {}
 
 func (x *Impairment) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[5]
+	mi := &file_allstop_v1_pool_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +828,7 @@ func (x *Impairment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Impairment.ProtoReflect.Descriptor instead.
 func (*Impairment) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Impairment) GetKind() ImpairmentKind {
@@ -795,7 +868,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[6]
+	mi := &file_allstop_v1_pool_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +880,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[6]
+	mi := &file_allstop_v1_pool_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +893,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeStatus) GetRecord() *NodeRecord {
@@ -903,7 +976,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +988,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1001,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Shard) GetId() uint32 {
@@ -994,7 +1067,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1079,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1092,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Handover) GetLog() *LogConfiguration {
@@ -1062,7 +1135,7 @@ type LogConfiguration struct {
 
 func (x *LogConfiguration) Reset() {
 	*x = LogConfiguration{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1147,7 @@ func (x *LogConfiguration) String() string {
 func (*LogConfiguration) ProtoMessage() {}
 
 func (x *LogConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1160,7 @@ func (x *LogConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogConfiguration.ProtoReflect.Descriptor instead.
 func (*LogConfiguration) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogConfiguration) GetGeneration() uint32 {
@@ -1181,7 +1254,7 @@ type BuildRecord struct {
 
 func (x *BuildRecord) Reset() {
 	*x = BuildRecord{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1266,7 @@ func (x *BuildRecord) String() string {
 func (*BuildRecord) ProtoMessage() {}
 
 func (x *BuildRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1279,7 @@ func (x *BuildRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildRecord.ProtoReflect.Descriptor instead.
 func (*BuildRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BuildRecord) GetId() ids.Build {
@@ -1382,7 +1455,7 @@ type ClientAbsence struct {
 
 func (x *ClientAbsence) Reset() {
 	*x = ClientAbsence{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1467,7 @@ func (x *ClientAbsence) String() string {
 func (*ClientAbsence) ProtoMessage() {}
 
 func (x *ClientAbsence) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1480,7 @@ func (x *ClientAbsence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientAbsence.ProtoReflect.Descriptor instead.
 func (*ClientAbsence) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClientAbsence) GetDurationMs() int64 {
@@ -1452,7 +1525,7 @@ type BuildOptions struct {
 
 func (x *BuildOptions) Reset() {
 	*x = BuildOptions{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1537,7 @@ func (x *BuildOptions) String() string {
 func (*BuildOptions) ProtoMessage() {}
 
 func (x *BuildOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1550,7 @@ func (x *BuildOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildOptions.ProtoReflect.Descriptor instead.
 func (*BuildOptions) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BuildOptions) GetDebugSession() string {
@@ -1573,7 +1646,7 @@ type BuildEnd struct {
 
 func (x *BuildEnd) Reset() {
 	*x = BuildEnd{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1658,7 @@ func (x *BuildEnd) String() string {
 func (*BuildEnd) ProtoMessage() {}
 
 func (x *BuildEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1671,7 @@ func (x *BuildEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildEnd.ProtoReflect.Descriptor instead.
 func (*BuildEnd) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BuildEnd) GetState() BuildState {
@@ -1683,7 +1756,7 @@ type StoredOutcome struct {
 
 func (x *StoredOutcome) Reset() {
 	*x = StoredOutcome{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1768,7 @@ func (x *StoredOutcome) String() string {
 func (*StoredOutcome) ProtoMessage() {}
 
 func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1781,7 @@ func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredOutcome.ProtoReflect.Descriptor instead.
 func (*StoredOutcome) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoredOutcome) GetFormatVersion() uint32 {
@@ -1765,7 +1838,7 @@ type BuildUpdate struct {
 
 func (x *BuildUpdate) Reset() {
 	*x = BuildUpdate{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[15]
+	mi := &file_allstop_v1_pool_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1850,7 @@ func (x *BuildUpdate) String() string {
 func (*BuildUpdate) ProtoMessage() {}
 
 func (x *BuildUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[15]
+	mi := &file_allstop_v1_pool_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1863,7 @@ func (x *BuildUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildUpdate.ProtoReflect.Descriptor instead.
 func (*BuildUpdate) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BuildUpdate) GetBuild() ids.Build {
@@ -1926,7 +1999,7 @@ type LogLine struct {
 
 func (x *LogLine) Reset() {
 	*x = LogLine{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[16]
+	mi := &file_allstop_v1_pool_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2011,7 @@ func (x *LogLine) String() string {
 func (*LogLine) ProtoMessage() {}
 
 func (x *LogLine) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[16]
+	mi := &file_allstop_v1_pool_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2024,7 @@ func (x *LogLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogLine.ProtoReflect.Descriptor instead.
 func (*LogLine) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogLine) GetShard() uint32 {
@@ -2027,7 +2100,7 @@ type LogSegment struct {
 
 func (x *LogSegment) Reset() {
 	*x = LogSegment{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[17]
+	mi := &file_allstop_v1_pool_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2112,7 @@ func (x *LogSegment) String() string {
 func (*LogSegment) ProtoMessage() {}
 
 func (x *LogSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[17]
+	mi := &file_allstop_v1_pool_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2125,7 @@ func (x *LogSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSegment.ProtoReflect.Descriptor instead.
 func (*LogSegment) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogSegment) GetFormatVersion() uint32 {
@@ -2099,7 +2172,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"is_exiting\x183 \x01(\bR\tisExiting\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\f\x10\r\"\x8c\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\f\x10\r\"\xd1\x04\n" +
 	"\bNodeLoad\x12\x1f\n" +
 	"\vslot_demand\x18\x01 \x01(\rR\n" +
 	"slotDemand\x12!\n" +
@@ -2115,10 +2188,17 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\fuser_demands\x18\x15 \x03(\v2%.allstop.v1.NodeLoad.UserDemandsEntryR\vuserDemands\x12&\n" +
 	"\x0flow_slot_demand\x18P \x01(\rR\rlowSlotDemand\x12&\n" +
 	"\x0flow_build_count\x18Q \x01(\rR\rlowBuildCount\x120\n" +
-	"\tslot_uses\x18R \x03(\v2\x13.allstop.v1.SlotUseR\bslotUses\x1a>\n" +
+	"\tslot_uses\x18R \x03(\v2\x13.allstop.v1.SlotUseR\bslotUses\x12C\n" +
+	"\x0fcopy_protection\x18S \x01(\v2\x1a.allstop.v1.CopyProtectionR\x0ecopyProtection\x1a>\n" +
 	"\x10UserDemandsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01J\x04\b\x04\x10\x05\"\x8c\x01\n" +
+	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01J\x04\b\x04\x10\x05\"|\n" +
+	"\x0eCopyProtection\x12\x1d\n" +
+	"\n" +
+	"node_count\x18\x01 \x01(\rR\tnodeCount\x12\x1f\n" +
+	"\vcovers_zone\x18\x02 \x01(\bR\n" +
+	"coversZone\x12*\n" +
+	"\x11covers_spot_nodes\x18\x03 \x01(\bR\x0fcoversSpotNodes\"\x8c\x01\n" +
 	"\aSlotUse\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12#\n" +
 	"\rrunning_count\x18\x02 \x01(\rR\frunningCount\x12!\n" +
@@ -2319,7 +2399,7 @@ func file_allstop_v1_pool_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_pool_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_allstop_v1_pool_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_allstop_v1_pool_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_allstop_v1_pool_proto_goTypes = []any{
 	(Departure)(0),           // 0: allstop.v1.Departure
 	(NodeHealth)(0),          // 1: allstop.v1.NodeHealth
@@ -2328,81 +2408,83 @@ var file_allstop_v1_pool_proto_goTypes = []any{
 	(*Peer)(nil),             // 4: allstop.v1.Peer
 	(*NodeRecord)(nil),       // 5: allstop.v1.NodeRecord
 	(*NodeLoad)(nil),         // 6: allstop.v1.NodeLoad
-	(*SlotUse)(nil),          // 7: allstop.v1.SlotUse
-	(*FreeSlots)(nil),        // 8: allstop.v1.FreeSlots
-	(*Impairment)(nil),       // 9: allstop.v1.Impairment
-	(*NodeStatus)(nil),       // 10: allstop.v1.NodeStatus
-	(*Shard)(nil),            // 11: allstop.v1.Shard
-	(*Handover)(nil),         // 12: allstop.v1.Handover
-	(*LogConfiguration)(nil), // 13: allstop.v1.LogConfiguration
-	(*BuildRecord)(nil),      // 14: allstop.v1.BuildRecord
-	(*ClientAbsence)(nil),    // 15: allstop.v1.ClientAbsence
-	(*BuildOptions)(nil),     // 16: allstop.v1.BuildOptions
-	(*BuildEnd)(nil),         // 17: allstop.v1.BuildEnd
-	(*StoredOutcome)(nil),    // 18: allstop.v1.StoredOutcome
-	(*BuildUpdate)(nil),      // 19: allstop.v1.BuildUpdate
-	(*LogLine)(nil),          // 20: allstop.v1.LogLine
-	(*LogSegment)(nil),       // 21: allstop.v1.LogSegment
-	nil,                      // 22: allstop.v1.NodeRecord.LabelsEntry
-	nil,                      // 23: allstop.v1.NodeLoad.UserDemandsEntry
-	nil,                      // 24: allstop.v1.Shard.SelectorEntry
-	nil,                      // 25: allstop.v1.BuildRecord.SavedLineCountsEntry
-	nil,                      // 26: allstop.v1.BuildUpdate.SavedLineCountsEntry
-	(*Program)(nil),          // 27: allstop.v1.Program
-	(*ArtifactRef)(nil),      // 28: allstop.v1.ArtifactRef
-	(*Value)(nil),            // 29: allstop.v1.Value
+	(*CopyProtection)(nil),   // 7: allstop.v1.CopyProtection
+	(*SlotUse)(nil),          // 8: allstop.v1.SlotUse
+	(*FreeSlots)(nil),        // 9: allstop.v1.FreeSlots
+	(*Impairment)(nil),       // 10: allstop.v1.Impairment
+	(*NodeStatus)(nil),       // 11: allstop.v1.NodeStatus
+	(*Shard)(nil),            // 12: allstop.v1.Shard
+	(*Handover)(nil),         // 13: allstop.v1.Handover
+	(*LogConfiguration)(nil), // 14: allstop.v1.LogConfiguration
+	(*BuildRecord)(nil),      // 15: allstop.v1.BuildRecord
+	(*ClientAbsence)(nil),    // 16: allstop.v1.ClientAbsence
+	(*BuildOptions)(nil),     // 17: allstop.v1.BuildOptions
+	(*BuildEnd)(nil),         // 18: allstop.v1.BuildEnd
+	(*StoredOutcome)(nil),    // 19: allstop.v1.StoredOutcome
+	(*BuildUpdate)(nil),      // 20: allstop.v1.BuildUpdate
+	(*LogLine)(nil),          // 21: allstop.v1.LogLine
+	(*LogSegment)(nil),       // 22: allstop.v1.LogSegment
+	nil,                      // 23: allstop.v1.NodeRecord.LabelsEntry
+	nil,                      // 24: allstop.v1.NodeLoad.UserDemandsEntry
+	nil,                      // 25: allstop.v1.Shard.SelectorEntry
+	nil,                      // 26: allstop.v1.BuildRecord.SavedLineCountsEntry
+	nil,                      // 27: allstop.v1.BuildUpdate.SavedLineCountsEntry
+	(*Program)(nil),          // 28: allstop.v1.Program
+	(*ArtifactRef)(nil),      // 29: allstop.v1.ArtifactRef
+	(*Value)(nil),            // 30: allstop.v1.Value
 }
 var file_allstop_v1_pool_proto_depIdxs = []int32{
 	4,  // 0: allstop.v1.NodeRecord.peer:type_name -> allstop.v1.Peer
-	22, // 1: allstop.v1.NodeRecord.labels:type_name -> allstop.v1.NodeRecord.LabelsEntry
+	23, // 1: allstop.v1.NodeRecord.labels:type_name -> allstop.v1.NodeRecord.LabelsEntry
 	0,  // 2: allstop.v1.NodeRecord.departure:type_name -> allstop.v1.Departure
-	9,  // 3: allstop.v1.NodeLoad.impairment:type_name -> allstop.v1.Impairment
-	8,  // 4: allstop.v1.NodeLoad.free_slots:type_name -> allstop.v1.FreeSlots
-	23, // 5: allstop.v1.NodeLoad.user_demands:type_name -> allstop.v1.NodeLoad.UserDemandsEntry
-	7,  // 6: allstop.v1.NodeLoad.slot_uses:type_name -> allstop.v1.SlotUse
-	2,  // 7: allstop.v1.Impairment.kind:type_name -> allstop.v1.ImpairmentKind
-	5,  // 8: allstop.v1.NodeStatus.record:type_name -> allstop.v1.NodeRecord
-	1,  // 9: allstop.v1.NodeStatus.health:type_name -> allstop.v1.NodeHealth
-	6,  // 10: allstop.v1.NodeStatus.load:type_name -> allstop.v1.NodeLoad
-	9,  // 11: allstop.v1.NodeStatus.impairment:type_name -> allstop.v1.Impairment
-	24, // 12: allstop.v1.Shard.selector:type_name -> allstop.v1.Shard.SelectorEntry
-	13, // 13: allstop.v1.Shard.current:type_name -> allstop.v1.LogConfiguration
-	13, // 14: allstop.v1.Shard.active:type_name -> allstop.v1.LogConfiguration
-	12, // 15: allstop.v1.Shard.handover:type_name -> allstop.v1.Handover
-	4,  // 16: allstop.v1.Shard.larger_predecessor:type_name -> allstop.v1.Peer
-	13, // 17: allstop.v1.Handover.log:type_name -> allstop.v1.LogConfiguration
-	4,  // 18: allstop.v1.LogConfiguration.owner:type_name -> allstop.v1.Peer
-	4,  // 19: allstop.v1.LogConfiguration.backups:type_name -> allstop.v1.Peer
-	27, // 20: allstop.v1.BuildRecord.program:type_name -> allstop.v1.Program
-	16, // 21: allstop.v1.BuildRecord.options:type_name -> allstop.v1.BuildOptions
-	11, // 22: allstop.v1.BuildRecord.shards:type_name -> allstop.v1.Shard
-	28, // 23: allstop.v1.BuildRecord.log_segments:type_name -> allstop.v1.ArtifactRef
-	21, // 24: allstop.v1.BuildRecord.log_tail:type_name -> allstop.v1.LogSegment
-	25, // 25: allstop.v1.BuildRecord.saved_line_counts:type_name -> allstop.v1.BuildRecord.SavedLineCountsEntry
-	17, // 26: allstop.v1.BuildRecord.end:type_name -> allstop.v1.BuildEnd
-	28, // 27: allstop.v1.BuildRecord.trace_segments:type_name -> allstop.v1.ArtifactRef
-	17, // 28: allstop.v1.BuildRecord.decided_end:type_name -> allstop.v1.BuildEnd
-	15, // 29: allstop.v1.BuildRecord.client_absence:type_name -> allstop.v1.ClientAbsence
-	3,  // 30: allstop.v1.BuildEnd.state:type_name -> allstop.v1.BuildState
-	29, // 31: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
-	28, // 32: allstop.v1.BuildEnd.stored_outcome:type_name -> allstop.v1.ArtifactRef
-	28, // 33: allstop.v1.BuildEnd.failure_cut:type_name -> allstop.v1.ArtifactRef
-	29, // 34: allstop.v1.StoredOutcome.result:type_name -> allstop.v1.Value
-	11, // 35: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
-	28, // 36: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
-	21, // 37: allstop.v1.BuildUpdate.log_tail:type_name -> allstop.v1.LogSegment
-	26, // 38: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
-	17, // 39: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
-	28, // 40: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
-	17, // 41: allstop.v1.BuildUpdate.decided_end:type_name -> allstop.v1.BuildEnd
-	15, // 42: allstop.v1.BuildUpdate.client_absence:type_name -> allstop.v1.ClientAbsence
-	29, // 43: allstop.v1.LogLine.attachment:type_name -> allstop.v1.Value
-	20, // 44: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	10, // 3: allstop.v1.NodeLoad.impairment:type_name -> allstop.v1.Impairment
+	9,  // 4: allstop.v1.NodeLoad.free_slots:type_name -> allstop.v1.FreeSlots
+	24, // 5: allstop.v1.NodeLoad.user_demands:type_name -> allstop.v1.NodeLoad.UserDemandsEntry
+	8,  // 6: allstop.v1.NodeLoad.slot_uses:type_name -> allstop.v1.SlotUse
+	7,  // 7: allstop.v1.NodeLoad.copy_protection:type_name -> allstop.v1.CopyProtection
+	2,  // 8: allstop.v1.Impairment.kind:type_name -> allstop.v1.ImpairmentKind
+	5,  // 9: allstop.v1.NodeStatus.record:type_name -> allstop.v1.NodeRecord
+	1,  // 10: allstop.v1.NodeStatus.health:type_name -> allstop.v1.NodeHealth
+	6,  // 11: allstop.v1.NodeStatus.load:type_name -> allstop.v1.NodeLoad
+	10, // 12: allstop.v1.NodeStatus.impairment:type_name -> allstop.v1.Impairment
+	25, // 13: allstop.v1.Shard.selector:type_name -> allstop.v1.Shard.SelectorEntry
+	14, // 14: allstop.v1.Shard.current:type_name -> allstop.v1.LogConfiguration
+	14, // 15: allstop.v1.Shard.active:type_name -> allstop.v1.LogConfiguration
+	13, // 16: allstop.v1.Shard.handover:type_name -> allstop.v1.Handover
+	4,  // 17: allstop.v1.Shard.larger_predecessor:type_name -> allstop.v1.Peer
+	14, // 18: allstop.v1.Handover.log:type_name -> allstop.v1.LogConfiguration
+	4,  // 19: allstop.v1.LogConfiguration.owner:type_name -> allstop.v1.Peer
+	4,  // 20: allstop.v1.LogConfiguration.backups:type_name -> allstop.v1.Peer
+	28, // 21: allstop.v1.BuildRecord.program:type_name -> allstop.v1.Program
+	17, // 22: allstop.v1.BuildRecord.options:type_name -> allstop.v1.BuildOptions
+	12, // 23: allstop.v1.BuildRecord.shards:type_name -> allstop.v1.Shard
+	29, // 24: allstop.v1.BuildRecord.log_segments:type_name -> allstop.v1.ArtifactRef
+	22, // 25: allstop.v1.BuildRecord.log_tail:type_name -> allstop.v1.LogSegment
+	26, // 26: allstop.v1.BuildRecord.saved_line_counts:type_name -> allstop.v1.BuildRecord.SavedLineCountsEntry
+	18, // 27: allstop.v1.BuildRecord.end:type_name -> allstop.v1.BuildEnd
+	29, // 28: allstop.v1.BuildRecord.trace_segments:type_name -> allstop.v1.ArtifactRef
+	18, // 29: allstop.v1.BuildRecord.decided_end:type_name -> allstop.v1.BuildEnd
+	16, // 30: allstop.v1.BuildRecord.client_absence:type_name -> allstop.v1.ClientAbsence
+	3,  // 31: allstop.v1.BuildEnd.state:type_name -> allstop.v1.BuildState
+	30, // 32: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
+	29, // 33: allstop.v1.BuildEnd.stored_outcome:type_name -> allstop.v1.ArtifactRef
+	29, // 34: allstop.v1.BuildEnd.failure_cut:type_name -> allstop.v1.ArtifactRef
+	30, // 35: allstop.v1.StoredOutcome.result:type_name -> allstop.v1.Value
+	12, // 36: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
+	29, // 37: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
+	22, // 38: allstop.v1.BuildUpdate.log_tail:type_name -> allstop.v1.LogSegment
+	27, // 39: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
+	18, // 40: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
+	29, // 41: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
+	18, // 42: allstop.v1.BuildUpdate.decided_end:type_name -> allstop.v1.BuildEnd
+	16, // 43: allstop.v1.BuildUpdate.client_absence:type_name -> allstop.v1.ClientAbsence
+	30, // 44: allstop.v1.LogLine.attachment:type_name -> allstop.v1.Value
+	21, // 45: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_proto_init() }
@@ -2417,7 +2499,7 @@ func file_allstop_v1_pool_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_pool_proto_rawDesc), len(file_allstop_v1_pool_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -82,6 +82,7 @@ func (m *NodeLoad) CloneVT() *NodeLoad {
 	r.FreeSlots = m.FreeSlots.CloneVT()
 	r.LowSlotDemand = m.LowSlotDemand
 	r.LowBuildCount = m.LowBuildCount
+	r.CopyProtection = m.CopyProtection.CloneVT()
 	if rhs := m.UserDemands; rhs != nil {
 		tmpContainer := make(map[string]float32, len(rhs))
 		for k, v := range rhs {
@@ -104,6 +105,25 @@ func (m *NodeLoad) CloneVT() *NodeLoad {
 }
 
 func (m *NodeLoad) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *CopyProtection) CloneVT() *CopyProtection {
+	if m == nil {
+		return (*CopyProtection)(nil)
+	}
+	r := new(CopyProtection)
+	r.NodeCount = m.NodeCount
+	r.CoversZone = m.CoversZone
+	r.CoversSpotNodes = m.CoversSpotNodes
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *CopyProtection) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -359,11 +379,39 @@ func (this *NodeLoad) EqualVT(that *NodeLoad) bool {
 			}
 		}
 	}
+	if !this.CopyProtection.EqualVT(that.CopyProtection) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *NodeLoad) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*NodeLoad)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *CopyProtection) EqualVT(that *CopyProtection) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.NodeCount != that.NodeCount {
+		return false
+	}
+	if this.CoversZone != that.CoversZone {
+		return false
+	}
+	if this.CoversSpotNodes != that.CoversSpotNodes {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *CopyProtection) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*CopyProtection)
 	if !ok {
 		return false
 	}

@@ -131,11 +131,17 @@ func (c Census) countAvoidableRisks(holders Holders, fatalCount int) int {
 	return holders.CountRisks(fatalCount)
 }
 
-// ComputeFingerprint changes whenever the holders that were sufficient may no longer be.
-func (c Census) ComputeFingerprint() uint64 {
+// GetCopyProtection returns the protection of artifacts whose holders CanSurviveFailures.
+func (c Census) GetCopyProtection() *pb.CopyProtection {
 	hasOneZone := false
 	for _, count := range c.zoneCounts {
 		hasOneZone = hasOneZone || count == c.nodeCount
 	}
-	return MixBits(uint64(c.GetFailedNodeCount()<<2 | countTrue(hasOneZone)<<1 | countTrue(c.spotCount == c.nodeCount)))
+	return &pb.CopyProtection{NodeCount: uint32(c.GetFailedNodeCount()), CoversZone: !hasOneZone, CoversSpotNodes: c.spotCount < c.nodeCount}
+}
+
+// ComputeFingerprint changes whenever the holders that were sufficient may no longer be.
+func (c Census) ComputeFingerprint() uint64 {
+	protection := c.GetCopyProtection()
+	return MixBits(uint64(int(protection.NodeCount)<<2 | countTrue(!protection.CoversZone)<<1 | countTrue(!protection.CoversSpotNodes)))
 }

@@ -15,11 +15,31 @@ func ComputeTolerance(nodes []*pb.NodeStatus, controllers []*pb.ControllerStatus
 	routers := slices.DeleteFunc(slices.Clone(nodes), func(node *pb.NodeStatus) bool {
 		return !node.GetRecord().GetRouter() || node.GetHealth() == pb.NodeHealth_NODE_HEALTH_DEAD
 	})
-	return &pb.Tolerance{
+	tolerance := &pb.Tolerance{
 		NodeCount:       uint32(census.GetFailedNodeCount()),
 		ControllerCount: uint32(max(countSpareVoters(voters, ""), 0)),
 		ZoneProblem:     findZoneProblem(census, voters, routers),
 		SpotProblem:     findSpotProblem(census, routers),
+	}
+	for _, node := range nodes {
+		applyCopyProtection(tolerance, node)
+	}
+	return tolerance
+}
+
+// applyCopyProtection removes from tolerance the failures for which the artifacts of node still lack copies, as after the pool has grown.
+func applyCopyProtection(tolerance *pb.Tolerance, node *pb.NodeStatus) {
+	protection := node.GetLoad().GetCopyProtection()
+	if protection == nil || node.Health == pb.NodeHealth_NODE_HEALTH_DEAD {
+		return
+	}
+	name := node.Record.GetPeer().GetName()
+	tolerance.NodeCount = min(tolerance.NodeCount, protection.NodeCount)
+	if tolerance.ZoneProblem == "" && !protection.CoversZone {
+		tolerance.ZoneProblem = fmt.Sprintf("node %s has not finished copying its artifacts to other zones", name)
+	}
+	if tolerance.SpotProblem == "" && !protection.CoversSpotNodes && GetFailureDomains(node.Record).IsSpot {
+		tolerance.SpotProblem = fmt.Sprintf("node %s has not finished copying its artifacts to nodes without --spot", name)
 	}
 }
 

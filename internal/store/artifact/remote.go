@@ -143,6 +143,9 @@ func (r *Remote) replaceView(previous *poolView, nodes []*pb.NodeStatus) *poolVi
 			}
 		}
 	}
+	if r.local != nil {
+		r.local.protection.limitProtection(view)
+	}
 	r.view.Store(view)
 	return view
 }

@@ -56,6 +56,8 @@ type repairer struct {
 
 	// fingerprint covers the eligible nodes at the last examination of all objects.
 	fingerprint uint64
+	// lacksPlacement is set if any plan since then has had it.
+	lacksPlacement bool
 	// isSuspended is set while a Departure has the network to itself.
 	isSuspended atomic.Bool
 	// isSendingEvictable is set while evictable copies are handed over, which no round waits for.
@@ -73,7 +75,7 @@ func (r *repairer) repairReplicas(ctx context.Context) {
 	fingerprint := view.fingerprint + membership.MixBits(computeFingerprint(plan.excluded...))
 	names := store.takeChanged()
 	if fingerprint != r.fingerprint {
-		r.fingerprint = fingerprint
+		r.fingerprint, r.lacksPlacement = fingerprint, false
 		store.visitObjects(func(name digest, _ *object) { names[name] = struct{}{} })
 	}
 
@@ -86,6 +88,7 @@ func (r *repairer) repairReplicas(ctx context.Context) {
 		})
 	}
 	pendingRepairs.Set(float64(pendingCount))
+	r.lacksPlacement = r.lacksPlacement || plan.lacksPlacement
 
 	if len(plan.evictableRequests) > 0 && len(plan.requests) == 0 && r.isSendingEvictable.CompareAndSwap(false, true) {
 		go func() {
@@ -97,7 +100,10 @@ func (r *repairer) repairReplicas(ctx context.Context) {
 	for _, replicas := range plan.evictableRequests {
 		r.markChanged(replicas)
 	}
-	r.markChanged(r.sendAllRequests(ctx, plan.requests, purpose, nil))
+	unconfirmed := r.sendAllRequests(ctx, plan.requests, purpose, nil)
+	if r.markChanged(unconfirmed); len(unconfirmed) == 0 && !r.lacksPlacement {
+		r.service.recordCompleteRepair(view)
+	}
 }
 
 func (r *repairer) markChanged(replicas []*pb.ArtifactReplica) {

@@ -45,19 +45,20 @@ type ServiceConfig struct {
 // pinned for that build. The methods are safe for concurrent use. Those with a context wait while
 // too few nodes are alive, and return ErrLost if no node has the artifact.
 type Service struct {
-	name      ids.Node
-	store     *store
-	remote    *Remote
-	referrals *referrals
-	groups    groupSequence
-	fetches   fetchTable
-	staged    stagedFiles
-	repairer  *repairer
-	backups   backupTable
-	retained  syncCache
-	reads     *readServer
-	pool      NodePool
-	claims    sync.Map // claimKey -> *claim
+	name       ids.Node
+	store      *store
+	remote     *Remote
+	referrals  *referrals
+	groups     groupSequence
+	fetches    fetchTable
+	staged     stagedFiles
+	repairer   *repairer
+	backups    backupTable
+	protection protectionTracker
+	retained   syncCache
+	reads      *readServer
+	pool       NodePool
+	claims     sync.Map // claimKey -> *claim
 
 	// repairContext ends with RunMaintenance.
 	repairContext context.Context
@@ -89,6 +90,9 @@ func NewService(config ServiceConfig) (*Service, error) {
 	s.remote = NewRemote(config.Peers, config.Pool)
 	s.remote.local = s
 	s.repairer, opened.freeSpace = &repairer{service: s}, s.giveUpBackup
+	// The other copies of the artifacts on the disk are unknown until repair has asked for them.
+	unconfirmed := &pb.CopyProtection{}
+	opened.visitObjects(func(digest, *object) { s.protection.setProtection(unconfirmed) })
 	for _, key := range opened.takeLoadedBackups() {
 		s.backups.states.Store(key, backupState{})
 	}
