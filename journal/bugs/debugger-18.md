@@ -16,6 +16,8 @@ Ids: debugger-18. Tier 2. Status: partly fixed (an undeclared file that the comm
 
 **What is left** Nobody knows which files the command would have read, so a complete export needs the whole project as it was then. After the build has ended, the client has exited, and sending all files in advance would break the promise that it sends only needed ones.
 
-An independent model read this argument, and found that it holds only for ended builds. The client of a frozen test is alive, so there only that promise is in the way, and an export on the client's machine could copy the project locally. That was not tried.
+An independent model read this argument, and found that it holds only for ended builds. The client of a frozen test is alive, so there only that promise is in the way, and an export on the client's machine could copy the project locally.
+
+That was then tried with a script: after an export, it added each file of the project that had not changed since the command's start. `rerun.sh` then had the original of a file that was edited after the export, but still the new version of one that was edited before it. With this repository as the project, the export grew from 32 KiB to 27 MiB, and had all sources, which its recipient may not be meant to get. It was not adopted.
 
 `TestExportHasUndeclaredFileThatTheCommandHadNotRead` in `test/native` shows it, as an expected failure.

@@ -12,6 +12,8 @@ Ids: repeat-times-out-good-test. Tier 2. Status: fixed, except under `--label`
 
 Under `--label` the timeout still stands. The same rule was tried there, and let a pass on the client replace a real hang on the chosen nodes.
 
+Leaving the agent's measured time out of the timeout was examined next. A test with 500,000 calls of `stat` took 0.37 to 0.48 s under `ctest`, and 15.1 to 17.2 s on a node of a busy host, in three runs. The agent spent 12.0 to 13.6 s of that on the calls. The rest is still eight times the local duration, and a test that hangs while it polls would get five times its timeout. It was not adopted.
+
 **Test** `TestTimeoutAfterManyInterceptedCallsDoesNotStand`. `TestInterceptionMakesNoLabelledTestTimeOut` is an expected failure.
 
 **Cost** A test that hangs while it polls the file system that often leaves its stacks on the client only.
