@@ -24,6 +24,7 @@ var (
 	lastingKind     = flag.String("lasting", "", "make every failure one of this `kind`, such as \"cut from random members\", and let it last 45 s")
 	hasGroups       = flag.Bool("groups", false, "make every failure that of two nodes, a zone or all spot nodes")
 	isDifferential  = flag.Bool("differential", false, "make each schedule two debug sessions with the same actions, one without and one with faults")
+	hasHandovers    = flag.Bool("handovers", false, "run only one schedule for each full disk or silent member at each step of a handover")
 	parallelCount   = flag.Int("parallel", min(runtime.NumCPU(), 8), "most seeds at a time; each uses one core")
 	isVerbose       = flag.Bool("verbose", false, "print the faults, the requests, the threads' effects and the daemons' logs")
 	mutantName      = flag.String("mutant", "", "`name` of a defect to build in; \"all\" requires that each one is found")
@@ -51,7 +52,7 @@ func runCommand(ctx context.Context) error {
 	}
 	defer os.RemoveAll(directory)
 	options := runOptions{scheduleCount: *scheduleCount, isVerbose: *isVerbose, hasGroups: *hasGroups, extraArguments: []string{fmt.Sprint("--failure-interval=", *failureInterval), "--lasting=" + *lastingKind}}
-	options.extraArguments = append(options.extraArguments, fmt.Sprint("--differential=", *isDifferential))
+	options.extraArguments = append(options.extraArguments, fmt.Sprint("--differential=", *isDifferential), fmt.Sprint("--handovers=", *hasHandovers))
 	if *mutantName == "all" {
 		return checkMutants(ctx, directory, options)
 	}

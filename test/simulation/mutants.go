@@ -53,6 +53,11 @@ func listMutants() map[string][]patch {
 		"report-before-hit-commit": {replaceText("allstop/internal/node", "h.lastHitIndex = h.shard.GetLastIndex()\n\th.writer.FlushUrgently()", "")},
 		"call-ignores-site":        {replaceText("allstop/internal/threads/shard", "return site + uint64(operation)", "return uint64(operation)")},
 		"call-ignores-occurrence":  {replaceText("allstop/internal/threads/shard", "entries[0].usedCount++", "")},
+		"handover-keeps-successor": {replaceText("allstop/internal/control/coordinator", "case !canSucceed:", "case false:")},
+		"handover-keeps-backups": {
+			replaceText("allstop/internal/control/coordinator", "p.needsOtherBackups(successor, log.Backups) ||", ""),
+			replaceText("allstop/internal/control/coordinator", ", p.hasHandoverTimedOut(record):", ":"),
+		},
 		"main-listed-in-first-term": {
 			replaceMatches("allstop/internal/control/coordinator", `c.threads.PlaceThread\(shard.NewMainInfo.*`, "if c.record.Term == 1 { ${0} }"),
 		},

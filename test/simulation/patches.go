@@ -75,6 +75,15 @@ var basePatches = []patch{
 	prependStatement("syscall", "Fsync(", "SyncSimulated(); return nil"),
 	prependStatement("syscall", "Fdatasync(", "SyncSimulated(); return nil"),
 	prependStatement("os", "OpenFile(", `if len(name) > 6 && name[:6] == "/proc/" { return nil, ErrNotExist }`),
+	// A full disk refuses data and new directories. It still takes empty files, links and renames, which need no block.
+	addFile("os", "package os; var IsDiskFullSimulated = func(string) bool { return false }"),
+	prependStatement("os", "(f *File) write(", "if len(b) > 0 && IsDiskFullSimulated(f.name) { return 0, syscall.ENOSPC }"),
+	prependStatement("os", "(f *File) pwrite(", "if len(b) > 0 && IsDiskFullSimulated(f.name) { return 0, syscall.ENOSPC }"),
+	prependStatement("os", "(f *File) readFrom(", "if IsDiskFullSimulated(f.name) { return 0, false, nil }"),
+	prependStatement("os", "Mkdir(", `if IsDiskFullSimulated(name) { if _, err := Lstat(name); err != nil { return &PathError{Op: "mkdir", Path: name, Err: syscall.ENOSPC} } }`),
+	prependStatement("allstop/internal/node/health", "measureDisk(", "defer func() { if os.IsDiskFullSimulated(directory) { space.free = 0 } }()"),
+	// A real backup on a full disk goes on acknowledging until 192 MiB wait in its memory, which no simulated build reaches.
+	prependStatement("allstop/internal/store/eventlog", "(s *blockStore) isFull(", "if os.IsDiskFullSimulated(s.directory) { return true }"),
 	// The tag faketime would put a binary header before each write to stdout and stderr.
 	replaceText("runtime", "if !(fd == 1 || fd == 2) {", "if true {"),
 
@@ -100,6 +109,17 @@ var basePatches = []patch{
 		func recordLogFreeze(isComplete bool) { kernel.IsLogFrozenAtPartialStop = !isComplete }`),
 	prependStatement("allstop/internal/control/debugserver", "(s *Server) publishEvent(",
 		"if stopped := event.GetStopped(); stopped != nil && s.output.frozenVersion == 0 && !s.ContinuesSavedStop() { recordLogFreeze(stopped.Complete) }"),
+
+	// The steps of a handover, as in report.HandoverSteps.
+	addFile("allstop/internal/control/coordinator", `package coordinator; import "allstop/test/simulation/kernel"; var reportHandoverStep = kernel.ReportHandoverStep`),
+	addFile("allstop/internal/node", `package node; import "allstop/test/simulation/kernel"; var reportHandoverStep = kernel.ReportHandoverStep`),
+	prependStatement("allstop/internal/control/coordinator", "(p *plan) setLogs(", `reportHandoverStep("planned", record.Id, handover.GetLog())`),
+	prependStatement("allstop/internal/node", "(h *shardHost) fetchFrozenState(", `reportHandoverStep("requested", uint32(h.id), h.configuration)`),
+	prependStatement("allstop/internal/node", "(b *build) tryFreeze(",
+		`defer func() { if host.handover.isFrozen() { reportHandoverStep("frozen", uint32(host.id), host.handover.record.Log) } }()`),
+	prependStatement("allstop/internal/node", "(h *shardHost) adoptState(", `if h.inherited != nil { reportHandoverStep("received", uint32(h.id), h.configuration) }`),
+	prependStatement("allstop/internal/node", "(h *shardHost) reportLogState(", `if h.inherited != nil && h.isReady { reportHandoverStep("ready", uint32(h.id), h.configuration) }`),
+	prependStatement("allstop/internal/control/coordinator", "(p *plan) completeHandover(", `reportHandoverStep("completed", record.Id, record.Handover.Log)`),
 
 	// Native processes, and what a client keeps for shells beside them.
 	addFile("allstop/internal/exec/command", commandSource),

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
+	"allstop/test/simulation/report"
 )
 
 func TestSimulation(t *testing.T) {
@@ -55,6 +56,19 @@ func TestSimulation(t *testing.T) {
 		for _, key := range []string{"group: two nodes", "group: zone", "group: spot nodes", "check: spread of copies"} {
 			assert.Positive(t, totals[key], "count of %q", key)
 		}
+	})
+
+	t.Run("HandoversEndBesideFaults", func(t *testing.T) {
+		harness.SkipUnlessLong(t)
+		t.Parallel()
+		// scheduleCount only sets the timeout.
+		result := runOptions{binaryPath: binaryPath, scheduleCount: 200, extraArguments: []string{"--handovers"}}.runSeed(t.Context(), 1)
+		require.Empty(t, result.Violation, "replay with: go run ./test/simulation --verbose --handovers")
+		for _, step := range report.HandoverSteps {
+			assert.Positive(t, result.Counts[report.GetHandoverKey(step, true)], "full disks at the step %s", step)
+			assert.Positive(t, result.Counts[report.GetHandoverKey(step, false)], "silent members at the step %s", step)
+		}
+		assert.Positive(t, result.Counts[report.FullDiskAccesses])
 	})
 
 	t.Run("FaultsChangeNoStop", func(t *testing.T) {

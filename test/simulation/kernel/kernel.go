@@ -75,6 +75,8 @@ type Host struct {
 	Name string
 	// DiskResumeTime is the time before which no sync returns.
 	DiskResumeTime time.Time
+	// DiskFullEndTime is the time before which writes to the data directory fail with ENOSPC.
+	DiskFullEndTime time.Time
 	// AcceptResumeTime is the time before which requests for new connections to the host are dropped.
 	AcceptResumeTime time.Time
 	// BootTime is the time before which the host answers no packet, after a power loss.

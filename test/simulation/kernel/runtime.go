@@ -4,6 +4,7 @@ package kernel
 
 import (
 	"net"
+	"os"
 	"runtime"
 	"syscall"
 	"time"
@@ -12,6 +13,7 @@ import (
 // The names that this file uses exist only in the patched standard library.
 func init() {
 	net.DialSimulated, net.ListenSimulated, syscall.SyncSimulated = DialAddress, ListenAtAddress, func() { time.Sleep(DrawDiskDelay()) }
+	os.IsDiskFullSimulated = IsDiskFull
 	scheduler.start = runtime.StartSimulation
 	scheduler.getTime = runtime.GetSimulatedTime
 	scheduler.getDigest = runtime.GetSimulationDigest

@@ -21,6 +21,7 @@ var (
 	lastingKind     = flag.String("lasting", "", "kind of every failure, which then lasts 45 s")
 	hasGroups       = flag.Bool("groups", false, "every failure is that of two nodes, a zone or all spot nodes")
 	isDifferential  = flag.Bool("differential", false, "each schedule debugs one program without and with faults")
+	hasHandovers    = flag.Bool("handovers", false, "run one schedule for each lasting fault at each step of a handover, and no others")
 	heapGrowthSize  = flag.Uint64("heap-growth", 96<<20, "bytes of allocation between garbage collections")
 	isVerbose       = flag.Bool("verbose", false, "also log every effect of every thread")
 
@@ -42,6 +43,10 @@ func main() {
 	}
 	installWorkload()
 	d := &driver{pool: startPool(clientHost), failureInterval: *failureInterval}
+	if *hasHandovers {
+		d.checkHandoverFaults()
+		exitWithReport("")
+	}
 	for counts[report.Schedules] < *scheduleCount {
 		d.runSchedule()
 	}

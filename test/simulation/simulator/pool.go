@@ -141,6 +141,10 @@ func startPool(clientHost *kernel.Host) *pool {
 	if *hasGroups {
 		zoneCount, nodeCount, routerCount = groupZoneCount, nodeCount+2, groupZoneCount*rand.N(2)
 	}
+	if *hasHandovers {
+		// Each half then has a node beside the owner and two with full disks.
+		nodeCount = maxNodeCount + 2
+	}
 	newMember := func(holder identity.Identity, zone int) *member {
 		m := &member{Host: kernel.NewHost(holder.Name), isController: holder.Role == identity.RoleController, zone: strconv.Itoa(zone)}
 		requireSuccess(identity.WriteCredentials(m.getCredentialsPath(), requireValue(authority.IssueBundleFor(holder, validity))))
