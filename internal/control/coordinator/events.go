@@ -223,6 +223,10 @@ func (c *Coordinator) applyShardEvents(node ids.Node, events *pb.ShardEvents) {
 		c.placementSignal.NotifyReceiver()
 	case events.Ready:
 		c.readyGenerations[shard] = events.Generation
+		// A successor may have been overdue. Once its generation is current, that report would count as a failed recovery.
+		if c.recoveryErrors[shard].generation == events.Generation {
+			delete(c.recoveryErrors, shard)
+		}
 		c.placementSignal.NotifyReceiver()
 	default:
 		c.backupListings.ApplyOwnerEvents(c.threads, events)
