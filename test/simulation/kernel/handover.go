@@ -5,7 +5,7 @@ import (
 	"allstop/internal/base/pb"
 )
 
-// ObserveHandover, unless it is nil, is called at each step of a handover of a main shard. log is that of the successor.
+// ObserveHandover may be nil. It is called at each step of a handover of a main shard. log is that of the successor.
 var ObserveHandover func(step string, log *pb.LogConfiguration)
 
 // ReportHandoverStep is called by patches of the coordinator and the node. log is nil outside a handover.
