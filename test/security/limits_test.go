@@ -106,9 +106,7 @@ func TestLimits(t *testing.T) {
 
 // Reaching these limits takes about 35 s on three cores, and several GB of memory.
 func TestLimitsOfWholeBuild(t *testing.T) {
-	if os.Getenv("ALLSTOP_TEST_LARGE") == "" {
-		t.Skip("set ALLSTOP_TEST_LARGE=1 to run it")
-	}
+	skipUnlessLarge(t)
 	p := startPool(t)
 	requireRefusal(t, p.runStatement("[join_thread(spawn_thread(write_log, 60 * MIB)) for _ in range(5)]"), exitBuildFailed, `has 26\d+ bytes; the limit is 268435456`)
 	requireRefusal(t, p.runStatement("while True: spawn_thread(wait_for_message)"), exitBuildFailed, `spawn_thread: the build has 5\d+ threads.*limit is 500000`)
