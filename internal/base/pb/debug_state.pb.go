@@ -40,9 +40,11 @@ type DebugState struct {
 	// The part of the build's log that logpoints have written, in bytes.
 	LogpointSize int64 `protobuf:"varint,9,opt,name=logpoint_size,json=logpointSize" json:"logpoint_size,omitempty"`
 	// The highest reserved epoch. A copy of this state can have a higher one than the build's record.
-	EpochLimit    ids.Epoch `protobuf:"varint,10,opt,name=epoch_limit,json=epochLimit" json:"epoch_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EpochLimit ids.Epoch `protobuf:"varint,10,opt,name=epoch_limit,json=epochLimit" json:"epoch_limit,omitempty"`
+	// By the id of the session. Absent or empty while that has a connection.
+	SessionAbsences map[string]*ClientAbsence `protobuf:"bytes,11,rep,name=session_absences,json=sessionAbsences" json:"session_absences,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DebugState) Reset() {
@@ -136,6 +138,13 @@ func (x *DebugState) GetEpochLimit() ids.Epoch {
 		return x.EpochLimit
 	}
 	return 0
+}
+
+func (x *DebugState) GetSessionAbsences() map[string]*ClientAbsence {
+	if x != nil {
+		return x.SessionAbsences
+	}
+	return nil
 }
 
 // DebugStateCopy is what a majority of the controllers keep in memory while Raft cannot commit.
@@ -624,7 +633,7 @@ var File_allstop_v1_debug_state_proto protoreflect.FileDescriptor
 const file_allstop_v1_debug_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1callstop/v1/debug_state.proto\x12\n" +
-	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x19allstop/v1/snapshot.proto\"\xec\x03\n" +
+	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/snapshot.proto\"\xa3\x05\n" +
 	"\n" +
 	"DebugState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x124\n" +
@@ -637,10 +646,14 @@ const file_allstop_v1_debug_state_proto_rawDesc = "" +
 	"\rlogpoint_size\x18\t \x01(\x03R\flogpointSize\x12\x1f\n" +
 	"\vepoch_limit\x18\n" +
 	" \x01(\x04R\n" +
-	"epochLimit\x1aF\n" +
+	"epochLimit\x12V\n" +
+	"\x10session_absences\x18\v \x03(\v2+.allstop.v1.DebugState.SessionAbsencesEntryR\x0fsessionAbsences\x1aF\n" +
 	"\x18PublishedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x04\x10\x05\"h\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a]\n" +
+	"\x14SessionAbsencesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.allstop.v1.ClientAbsenceR\x05value:\x028\x01J\x04\b\x04\x10\x05\"h\n" +
 	"\x0eDebugStateCopy\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
@@ -703,7 +716,7 @@ func file_allstop_v1_debug_state_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_debug_state_proto_rawDescData
 }
 
-var file_allstop_v1_debug_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_allstop_v1_debug_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_allstop_v1_debug_state_proto_goTypes = []any{
 	(*DebugState)(nil),     // 0: allstop.v1.DebugState
 	(*DebugStateCopy)(nil), // 1: allstop.v1.DebugStateCopy
@@ -712,32 +725,36 @@ var file_allstop_v1_debug_state_proto_goTypes = []any{
 	(*HitCursor)(nil),      // 4: allstop.v1.HitCursor
 	(*StopRecord)(nil),     // 5: allstop.v1.StopRecord
 	nil,                    // 6: allstop.v1.DebugState.PublishedLineCountsEntry
-	nil,                    // 7: allstop.v1.EpochState.ShownHitIdsEntry
-	nil,                    // 8: allstop.v1.StopRecord.ShownHitIdsEntry
-	(*Breakpoint)(nil),     // 9: allstop.v1.Breakpoint
-	(*HitIdentity)(nil),    // 10: allstop.v1.HitIdentity
-	(*StopTiming)(nil),     // 11: allstop.v1.StopTiming
-	(*Hit)(nil),            // 12: allstop.v1.Hit
+	nil,                    // 7: allstop.v1.DebugState.SessionAbsencesEntry
+	nil,                    // 8: allstop.v1.EpochState.ShownHitIdsEntry
+	nil,                    // 9: allstop.v1.StopRecord.ShownHitIdsEntry
+	(*Breakpoint)(nil),     // 10: allstop.v1.Breakpoint
+	(*HitIdentity)(nil),    // 11: allstop.v1.HitIdentity
+	(*StopTiming)(nil),     // 12: allstop.v1.StopTiming
+	(*Hit)(nil),            // 13: allstop.v1.Hit
+	(*ClientAbsence)(nil),  // 14: allstop.v1.ClientAbsence
 }
 var file_allstop_v1_debug_state_proto_depIdxs = []int32{
 	2,  // 0: allstop.v1.DebugState.sessions:type_name -> allstop.v1.DebugSession
 	3,  // 1: allstop.v1.DebugState.epoch:type_name -> allstop.v1.EpochState
 	6,  // 2: allstop.v1.DebugState.published_line_counts:type_name -> allstop.v1.DebugState.PublishedLineCountsEntry
-	0,  // 3: allstop.v1.DebugStateCopy.state:type_name -> allstop.v1.DebugState
-	9,  // 4: allstop.v1.DebugSession.breakpoints:type_name -> allstop.v1.Breakpoint
-	4,  // 5: allstop.v1.EpochState.consumed_hits:type_name -> allstop.v1.HitCursor
-	5,  // 6: allstop.v1.EpochState.stop:type_name -> allstop.v1.StopRecord
-	7,  // 7: allstop.v1.EpochState.shown_hit_ids:type_name -> allstop.v1.EpochState.ShownHitIdsEntry
-	10, // 8: allstop.v1.EpochState.omitted_hits:type_name -> allstop.v1.HitIdentity
-	4,  // 9: allstop.v1.StopRecord.published_hits:type_name -> allstop.v1.HitCursor
-	11, // 10: allstop.v1.StopRecord.timing:type_name -> allstop.v1.StopTiming
-	8,  // 11: allstop.v1.StopRecord.shown_hit_ids:type_name -> allstop.v1.StopRecord.ShownHitIdsEntry
-	12, // 12: allstop.v1.StopRecord.ended_thread_hit:type_name -> allstop.v1.Hit
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	7,  // 3: allstop.v1.DebugState.session_absences:type_name -> allstop.v1.DebugState.SessionAbsencesEntry
+	0,  // 4: allstop.v1.DebugStateCopy.state:type_name -> allstop.v1.DebugState
+	10, // 5: allstop.v1.DebugSession.breakpoints:type_name -> allstop.v1.Breakpoint
+	4,  // 6: allstop.v1.EpochState.consumed_hits:type_name -> allstop.v1.HitCursor
+	5,  // 7: allstop.v1.EpochState.stop:type_name -> allstop.v1.StopRecord
+	8,  // 8: allstop.v1.EpochState.shown_hit_ids:type_name -> allstop.v1.EpochState.ShownHitIdsEntry
+	11, // 9: allstop.v1.EpochState.omitted_hits:type_name -> allstop.v1.HitIdentity
+	4,  // 10: allstop.v1.StopRecord.published_hits:type_name -> allstop.v1.HitCursor
+	12, // 11: allstop.v1.StopRecord.timing:type_name -> allstop.v1.StopTiming
+	9,  // 12: allstop.v1.StopRecord.shown_hit_ids:type_name -> allstop.v1.StopRecord.ShownHitIdsEntry
+	13, // 13: allstop.v1.StopRecord.ended_thread_hit:type_name -> allstop.v1.Hit
+	14, // 14: allstop.v1.DebugState.SessionAbsencesEntry.value:type_name -> allstop.v1.ClientAbsence
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_debug_state_proto_init() }
@@ -747,6 +764,7 @@ func file_allstop_v1_debug_state_proto_init() {
 	}
 	file_allstop_v1_epoch_proto_init()
 	file_allstop_v1_interpreter_proto_init()
+	file_allstop_v1_pool_proto_init()
 	file_allstop_v1_snapshot_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -754,7 +772,7 @@ func file_allstop_v1_debug_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_debug_state_proto_rawDesc), len(file_allstop_v1_debug_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

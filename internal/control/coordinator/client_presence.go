@@ -82,3 +82,9 @@ func (c *Coordinator) monitorPresence(ctx context.Context) {
 		}
 	}
 }
+
+func (c *Coordinator) monitorSessionAbsences(ctx context.Context) {
+	for wakeup.SleepFor(ctx, presenceCheckInterval) {
+		c.loop.RunEvent(func() { c.debug.SaveAbsences(time.Now()) })
+	}
+}

@@ -193,6 +193,7 @@ func (c *Coordinator) RunBuild(ctx context.Context) {
 	})
 	group.Go(func() { c.monitorClient(c.done) })
 	group.Go(func() { c.monitorPresence(c.running) })
+	group.Go(func() { c.monitorSessionAbsences(c.running) })
 	var workers sync.WaitGroup
 	workers.Go(func() { c.runPlacement(c.running) })
 	workers.Go(func() { c.runLogSaver(c.running) })

@@ -42,3 +42,31 @@ func TestSuccessorKeepsTheStopOfASilentLauncherForTwoHours(t *testing.T) {
 		h.modifyState(func() { require.NotNil(t, h.record.End) })
 	})
 }
+
+func TestSuccessorContinuesTheTimeoutOfAnAbsentSession(t *testing.T) {
+	for _, hasReconnected := range []bool{false, true} {
+		runTest(t, nil, func(t *testing.T, h *harness) {
+			saveAbsences := func() {
+				h.loop.RunEvent(func() { h.server.SaveAbsences(time.Now()) })
+				time.Sleep(time.Second)
+			}
+			debugger := h.attachSession("ada", "a")
+			h.hitBuiltin(0)
+			debugger.disconnect()
+			time.Sleep(2 * time.Minute)
+			saveAbsences()
+			if hasReconnected {
+				h.attachSession("ada", "a")
+				saveAbsences()
+			}
+			// The second term saves its state without a change of the absence.
+			h.startNextTerm()
+			time.Sleep(time.Second)
+			h.startNextTerm()
+			time.Sleep(2 * time.Minute)
+			h.requireGates(epoch.GateClosed)
+			time.Sleep(2 * time.Minute)
+			require.Equal(t, hasReconnected, h.getState().State == pb.BuildState_BUILD_STATE_STOPPED)
+		})
+	}
+}

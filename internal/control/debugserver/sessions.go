@@ -29,6 +29,8 @@ type session struct {
 	applied  sessionEdit
 	stream   *eventStream
 	presence *presence.Tracker
+	// absence is the last change of presence that a successor is to continue from. It may be nil.
+	absence *pb.ClientAbsence
 	// resumeNotice names the other user who has just ended the epoch. It is sent after the event for that end.
 	resumeNotice *pb.DebugEvent
 	// revocationTime is when the session was first found unauthorized, or zero.
@@ -167,6 +169,16 @@ func (s *Server) RecordSuspension(user string, now time.Time) {
 	}
 }
 
+// SaveAbsences lets a successor continue the timeouts of the sessions without a connection. The coordinator calls it periodically.
+func (s *Server) SaveAbsences(now time.Time) {
+	for _, session := range s.sessions {
+		if absence := session.presence.TakeAbsenceChange(now); absence != nil {
+			session.absence = absence
+			s.scheduleSave()
+		}
+	}
+}
+
 // abandonSession cancels a launched build that no other session has taken over, instead of letting it run unattended.
 func (s *Server) abandonSession(session *session, reason string) {
 	hasOtherDebugger := slices.ContainsFunc(slices.Collect(maps.Keys(s.sessions)), func(id string) bool { return s.sessions[id].stream != nil })
@@ -205,15 +217,20 @@ func (s *Server) findSession(user, id string) (*session, error) {
 func (s *Server) restoreSessions(state *pb.DebugState) {
 	s.sessions, s.breakpoints, s.lastBreakpointID = map[string]*session{}, nil, state.LastBreakpointId
 	for _, saved := range state.Sessions {
-		s.addSession(saved)
+		restored := s.addSession(saved)
+		restored.absence = state.SessionAbsences[saved.Id]
+		restored.presence.ContinueAbsence(restored.absence, time.Now())
 	}
 	s.indexBreakpoints()
 }
 
 func (s *Server) exportSessions() *pb.DebugState {
-	state := &pb.DebugState{LastBreakpointId: s.lastBreakpointID}
+	state := &pb.DebugState{LastBreakpointId: s.lastBreakpointID, SessionAbsences: map[string]*pb.ClientAbsence{}}
 	for _, id := range slices.Sorted(maps.Keys(s.sessions)) {
 		state.Sessions = append(state.Sessions, s.sessions[id].saved)
+		if absence := s.sessions[id].absence; absence != nil {
+			state.SessionAbsences[id] = absence
+		}
 	}
 	return state
 }
