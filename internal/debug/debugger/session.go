@@ -263,11 +263,17 @@ func (s *Session) ListLiveThreads(ctx context.Context) ([]*pb.ThreadInfo, error)
 	return list.GetThreads(), err
 }
 
-// KillBuild cancels the build and returns its final status, which also arrives as an event.
-func (s *Session) KillBuild(ctx context.Context) (*pb.BuildStatus, error) {
+// RequestKill is KillBuild for any user's build, in a session that outlasts an error. An attached build is not killed after such an error.
+func (s *Session) RequestKill(ctx context.Context) (*pb.BuildStatus, error) {
 	if !s.IsLaunched() {
 		return s.pool.KillBuild(ctx, s.GetBuild())
 	}
+	return s.KillBuild(ctx)
+}
+
+// KillBuild cancels the user's own build and returns its final status, which also arrives as an event.
+// If that fails or this process dies first, the pool's cleanup kills the build.
+func (s *Session) KillBuild(ctx context.Context) (*pb.BuildStatus, error) {
 	status, err := client.KillOwnBuild(ctx, s.pool, s.GetBuild())
 	if err == nil && s.clientProcess != nil {
 		<-s.clientProcess.finished

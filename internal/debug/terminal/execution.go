@@ -197,7 +197,7 @@ func (s *shell) killBuild(ctx context.Context, _ string) error {
 	if err := s.requireLiveBuild(); err != nil {
 		return err
 	}
-	if _, err := s.session.KillBuild(ctx); err != nil {
+	if _, err := s.session.RequestKill(ctx); err != nil {
 		return err
 	}
 	for s.endStatus == nil && s.connectionErr == nil {
