@@ -139,7 +139,7 @@ func generateNames(t *testing.T, directory string, seed uint64) (logpoints []*pb
 	return logpoints
 }
 
-// A logpoint and a condition have the value that its line prints. Only an optimizer or a gap in the debug information allows an error instead.
+// A logpoint and a condition have the value that its line prints. An error is allowed only for a gap in the debug information, or where GDB lacks the value too.
 func TestGeneratedNamesHaveTheValuesOfTheProgram(t *testing.T) {
 	t.Parallel()
 	for _, compiler := range []string{
@@ -173,6 +173,7 @@ func compareNames(t *testing.T, compiler string, seed uint64) {
 	valueCount, isOptimized := 0, strings.Contains(compiler, "-O")
 	// conditions has a true and a false one for each logpoint with a value.
 	var conditions []*pb.Breakpoint
+	var unavailableLabels []string
 	f, argv := newFixture(t, command.FreezerSignal), []string{filepath.Join(directory, "program")}
 	for index, hits := range f.collectHits(argv, logpoints...) {
 		// An optimized line without a statement stands for a later one.
@@ -186,7 +187,9 @@ func compareNames(t *testing.T, compiler string, seed uint64) {
 				for _, operator := range []string{" == ", " != "} {
 					conditions = append(conditions, &pb.Breakpoint{File: logpoints[index].File, Line: logpoints[index].Line, Condition: name + operator + value})
 				}
-			} else if !strings.Contains(message, "may mean") && (!isOptimized || !strings.Contains(message, "optimized out")) {
+			} else if label, _, _ := strings.Cut(message, "="); isOptimized && strings.Contains(message, "optimized out") {
+				unavailableLabels = append(unavailableLabels, label)
+			} else if !strings.Contains(message, "may mean") {
 				t.Error(message)
 			}
 		}
@@ -196,4 +199,30 @@ func compareNames(t *testing.T, compiler string, seed uint64) {
 		assert.Equal(t, index%2 == 0, len(hits) > 0, conditions[index])
 		assert.False(t, slices.ContainsFunc(hits, func(hit *pb.Hit) bool { return hit.Text != "" }), conditions[index])
 	}
+	if len(unavailableLabels) > 0 {
+		t.Run("GDB", func(t *testing.T) {
+			skipWithoutPythonInGDB(t)
+			values := runGDB(t, argv[0], fmt.Sprintf(nameScript, strings.Join(unavailableLabels, ",")))
+			require.NotEmpty(t, values)
+			for _, value := range values {
+				assert.False(t, slices.Contains(printed, value), "the logpoint is optimized out, but GDB has %s", value)
+			}
+		})
+	}
 }
+
+// nameScript takes labels of the form "FILE:LINE NAME", separated by commas. It prints each with its value or GDB's error.
+const nameScript = `
+import gdb
+gdb.execute("set debuginfod enabled off")
+class Logpoint(gdb.Breakpoint):
+    def stop(self):
+        try:
+            value = int(gdb.parse_and_eval(self.label.split()[1]))
+        except gdb.error as error:
+            value = error
+        print(f"STOP {self.label}={value}")
+for label in %q.split(","):
+    Logpoint(label.split()[0]).label = label
+gdb.execute("run > /dev/null")
+`
