@@ -11,10 +11,10 @@ Ids: replaced-source-is-shown. Tier 1. Status: fixed
 **Fix.** Make's records have the digests of the sources, as Bazel's do. For Ninja, whose logs have only times, the status change time counts too, except for a generated file, which can be installed after its readers have run.
 A node resolves links before it asks, so under Ninja a link that now leads to another old input of the same program is still not noticed.
 
-The same tester showed a header's new text for a stale object with a suffix such as `.po`, or from the output of `cc -S`. Such an input had counted as a source. Objects are now recognized by their content too, and `.s`, `.i` and `.ii` files need a record, so a program with a hand-written `.s` file has no text.
+The same tester showed a header's new text for a stale object with a suffix such as `.po`, or from the output of `cc -S`. Such an input had counted as a source. Objects are now recognized by their content too, and `.s`, `.i` and `.ii` files need a record.
 
 **Test.** `TestSourceOfAnActionIsItsCompiledAndUnwithheldContent` (internal/build/sourcecheck), `TestNativeFrameHasOnlyTheSourceThatMakeHasCompiled` (test/makepool) and `TestSourceThatAnOlderFileHasReplacedIsNotShown` (test/native).
 
 **Cost.** `allstop make` hashes each source of the project once if it is compiled with `-g`. Under Ninja, a source loses its text after `chmod` or a new hard link, until it is compiled again. So does one that was unpacked within milliseconds of a build by Ninja 1.11. Two tests that had set a source's modification time back therefore wait 5 s before that build; their assertions are unchanged.
 
-A tester found the cost of that rule: one hand-written `.s` file has no record either, so its whole program has no source text. The manual says so.
+A tester found the cost of that rule: one hand-written `.s` file had no record either, so its whole program had no source text. Such a file now counts as a source unless it has a directive or line marker that can name another file, as all output of a compiler has. The first test covers both cases.

@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,6 +47,12 @@ func TestSourceOfAnActionIsItsCompiledAndUnwithheldContent(t *testing.T) {
 	runAction("cc -g -S other.c && cc -Wl,--build-id=md5 main.o other.s -o assembled", "assembled", "main.o", "other.s")
 	require.False(t, hasSource("renamed", "main.c"), "other.po has no record")
 	require.False(t, hasSource("assembled", "main.c"), "other.s has no record")
+	for index, assembly := range []string{".text\n.local extra\nextra: nop\n", "# 1 \"main.c\"\nnop\n", ".file 1 \"main.c\"\n.loc 1 1\nnop\n", ".include \"other.s\"\n"} {
+		require.NoError(t, os.WriteFile(filepath.Join(root, "extra.s"), []byte(assembly), 0o644))
+		runAction("cc -g -c extra.s", "extra.o", "extra.s")
+		runAction("cc main.o extra.o -o extended"+strconv.Itoa(index), "extended"+strconv.Itoa(index), "main.o", "extra.o")
+		require.Equal(t, index == 0, hasSource("extended"+strconv.Itoa(index), "main.c"), assembly)
+	}
 	require.True(t, hasSource("whole", "main.c"))
 	require.False(t, hasSource("whole", "key.h"), "the file is withheld")
 	require.False(t, hasSource("whole", "other.c"), "the file is no input")

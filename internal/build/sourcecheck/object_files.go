@@ -9,9 +9,12 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"allstop/internal/base/limits"
 )
 
 // isObjectName reports whether a compiler or linker that reads the file at path may take over its debug information.
@@ -19,10 +22,22 @@ func isObjectName(path string) bool {
 	return slices.Contains([]string{".o", ".obj", ".os", ".lo", ".a", ".rlib", ".bc", ".gch", ".pch", ".pcm", ".gcm", ".s", ".i", ".ii"}, filepath.Ext(path))
 }
 
+// sourceReferencePattern matches the directives and line markers with which assembly code describes or includes another file.
+var sourceReferencePattern = regexp.MustCompile(`(?im)\.(file|loc\b|line|ln\b|appfile|appline|stab|include|incbin|z?debug_)|^\s*#\s*(line\s*)?\d+\s+"`)
+
+// isPlainAssembly reports whether the debug information of the assembly code at path can describe only that file. A compiler's output never qualifies.
+func isPlainAssembly(path string) bool {
+	if info, err := os.Stat(path); err != nil || filepath.Ext(path) != ".s" || info.Size() > limits.NativeSourceSize {
+		return false
+	}
+	content, err := os.ReadFile(path)
+	return err == nil && !sourceReferencePattern.Match(content)
+}
+
 // isObjectFile also recognizes an object or an archive with another name. It opens no file with a usual name of a source.
 func isObjectFile(path string) bool {
 	if slices.Contains([]string{".h", ".hh", ".hpp", ".c", ".cc", ".cpp"}, filepath.Ext(path)) || isObjectName(path) {
-		return isObjectName(path)
+		return isObjectName(path) && !isPlainAssembly(path)
 	}
 	file, err := os.Open(path)
 	if err != nil {
