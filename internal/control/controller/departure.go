@@ -72,15 +72,17 @@ type absenceTracker map[ids.Node]time.Time
 
 // listRemovableNodes returns the silent nodes whose departure is complete, and whose threads another node in service could run.
 // It returns any other leaving or spot node after absenceTimeout. Until then, threads that need that node wait for it and do not fail.
+// After an incomplete departure that time runs only while a node is in service. Otherwise the whole pool has been shut down, and its disks have the only copies.
 func (t absenceTracker) listRemovableNodes(nodes []*pb.NodeStatus, now time.Time) (removable []*pb.NodeStatus, next absenceTracker) {
 	next = absenceTracker{}
+	isShutDown := !slices.ContainsFunc(nodes, func(node *pb.NodeStatus) bool { return isAlive(node) && !node.Record.Draining })
 	for _, node := range nodes {
 		record := node.Record
 		if isAlive(node) || record.Departure == pb.Departure_DEPARTURE_UNSPECIFIED && !membership.GetFailureDomains(record).IsSpot {
 			continue
 		}
 		silenceTime, found := t[record.Peer.Name]
-		if !found {
+		if !found || isShutDown && record.Departure == pb.Departure_DEPARTURE_BEGUN {
 			silenceTime = now
 		}
 		next[record.Peer.Name] = silenceTime

@@ -29,6 +29,27 @@ func TestDepartedNodeStaysRegisteredOnlyWhileBuildsMayNeedIt(t *testing.T) {
 	require.Equal(t, nodes[3:], removable)
 }
 
+func TestNodesOfAShutDownPoolStayRegistered(t *testing.T) {
+	var nodes []*pb.NodeStatus
+	for _, name := range []ids.Node{"first", "second"} {
+		record := &pb.NodeRecord{Peer: &pb.Peer{Name: name}, Departure: pb.Departure_DEPARTURE_BEGUN, Draining: true}
+		nodes = append(nodes, &pb.NodeStatus{Record: record, Health: pb.NodeHealth_NODE_HEALTH_DEAD})
+	}
+	var absences absenceTracker
+	now := time.Unix(1, 0)
+	listRemovableAfter := func(duration time.Duration) (removable []*pb.NodeStatus) {
+		now = now.Add(duration)
+		removable, absences = absences.listRemovableNodes(nodes, now)
+		return removable
+	}
+	require.Empty(t, listRemovableAfter(0))
+	require.Empty(t, listRemovableAfter(2*absenceTimeout))
+
+	nodes[0] = &pb.NodeStatus{Record: &pb.NodeRecord{Peer: nodes[0].Record.Peer}, Health: pb.NodeHealth_NODE_HEALTH_ALIVE}
+	require.Empty(t, listRemovableAfter(absenceTimeout/2))
+	require.Equal(t, nodes[1:], listRemovableAfter(absenceTimeout/2))
+}
+
 func TestRouterThatCouldNotRejoinStaysRegisteredForARestart(t *testing.T) {
 	for otherZone, expectedCount := range map[string]int{"a": 0, "b": 1} {
 		newRouter := func(name ids.Node, zone string, health pb.NodeHealth, departure pb.Departure) *pb.NodeStatus {
