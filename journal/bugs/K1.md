@@ -1,6 +1,6 @@
 # K1: a partial stop omitted a thread after a failover
 
-Ids: K1. Tier 1. Status: open (a partial stop just after a failover can omit a thread while neither its node nor its backups have answered)
+Ids: K1. Tier 1. Status: partly fixed (while neither its node nor its backups have answered, a stop can omit a thread from the last second before the failover)
 
 **Found by** the project's own journal.
 
@@ -24,4 +24,24 @@ What is left: `TestSuccessorListsAThreadWhoseNodeAndBackupsAreSilent`, an expect
 
 **Checked by an independent model.** The argument holds as long as a spawn does not wait for Raft, which would be a real fix and not only one more copy: see [the limits of pools and stops](../undecidable-cases.md).
 
-**Test today.** `TestSuccessorListsAThreadWhoseNodeAndBackupsAreSilent` (internal/stop/epoch) is an expected failure again, since the bug is still a known issue. No further fix was built.
+## The saved list
+
+**Fix.** The argument above covers only the newest spawns, but the stop omitted every thread of such a node, however old. The coordinator now saves the changes of its thread table in Raft once a second.
+A successor lists those threads for each node in `unlisted_nodes`, except the ones that it knows to have moved or ended, and hands them on to its own successor.
+
+| Option | Result |
+|---|---|
+| Changes in the build's record, from a goroutine of their own | Built. No spawn and no stop waits for them. |
+| The whole list in the debug state | Rejected on paper: a resume and a partial stop wait for that state, and would write the whole list each time. |
+| The list from the debugger's last stop | Rejected on paper: it covers neither a first stop nor later spawns. |
+| A Raft commit before each spawn | Rejected on paper, as above. It alone would close the last second. |
+
+**Left.** The list lags by a second, and by longer while Raft commits nothing. The stop then lacks a newer thread, or shows one that has just ended as silent; its notice says both.
+The list has at most 1 MiB, and is empty for a build with over 20,000 live threads.
+
+**Test.** `TestSuccessorListsASavedThreadWhoseNodeAndBackupsAreSilent` (test/stops) and `TestInheritedThreadsAreListedUntilTheBackupsHaveAnswered`.
+`TestSuccessorListsAThreadWhoseNodeAndBackupsAreSilent` (internal/stop/epoch), with an unsaved thread, is still an expected failure.
+The list hid the simulation's mutant `stop-before-shard-state`, which now disables it too.
+
+**Cost.** At most one Raft command a second for each build whose threads change. Reading 4,000 threads occupies the event loop for 0.1 ms a second (`BenchmarkListThreadsToSave`), and does not begin while a stop collects reports.
+Older releases ignore the new fields of the record.

@@ -18,9 +18,11 @@ var mutants = listMutants()
 func listMutants() map[string][]patch {
 	const epoch, agent = "allstop/internal/stop/epoch", "allstop/internal/client/clientagent"
 	const server = "allstop/internal/control/debugserver"
+	// The threads in the build's record hide an omission of all but the newest ones.
+	omitSavedThreads := replaceText("allstop/internal/control/coordinator", "c.threads.InheritThreads(config.Record.Threads)", "")
 	mutants := map[string][]patch{
 		"stop-before-main-is-placed":   {replaceText(epoch, "lacksShards: len(c.shards) == 0", "lacksShards: false"), replaceText(epoch, "c.shards = make([]shardEntry, 1)", "")},
-		"stop-before-shard-state":      {replaceText(epoch, "case f.lacksThreadLists && ", "case false && ")},
+		"stop-before-shard-state":      {replaceText(epoch, "case f.lacksThreadLists && ", "case false && "), omitSavedThreads},
 		"refresh-beside-added-shard":   {replaceText(epoch, " && !r.usesAddedShard(m.report)", "")},
 		"report-after-deadline":        {replaceText("allstop/internal/node/gate", "case !isStopped && now.Before(deadline):", "case report.receiveTime.UnixMilli()%4 == 0 && now.Before(deadline):"), replaceText(epoch, "ReportTimeout = 170", "ReportTimeout = 270")},
 		"clock-runs-during-stop":       {replaceText("allstop/internal/node/gate", "g.config.Clock.StopClock()", "")},

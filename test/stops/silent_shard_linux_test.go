@@ -1,6 +1,9 @@
 package stops_test
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -35,4 +38,34 @@ def main():
 	thread := pool.Client.InspectBuild(build).Threads[1]
 	require.Equal(t, "silent", thread.Name)
 	require.NotEqual(t, "stopped", thread.State)
+}
+
+func TestSuccessorListsASavedThreadWhoseNodeAndBackupsAreSilent(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	t.Parallel()
+	pool := harness.StartPool(t, nil, [][]string{nil, nil, nil})
+	// Neither the program nor the log has the name, so it reaches Raft only with the list of threads.
+	const name = "SAVED-WORKER"
+	build := pool.Client.SubmitProgram(`
+def run_worker():
+    sleep_ms(3600000)
+def main():
+    join_thread(spawn_thread(run_worker, name = "saved-worker".upper()))
+`)
+	for _, controller := range pool.Controllers {
+		harness.WaitUntil(t, controller.Name+" has saved the thread", func() bool {
+			content, err := os.ReadFile(filepath.Join(controller.DataDirectory, "raft.db"))
+			return err == nil && bytes.Contains(content, []byte(name))
+		})
+	}
+	coordinator := pool.GetCoordinator(build)
+	for _, node := range pool.Nodes {
+		node.SendSignal(syscall.SIGSTOP)
+	}
+	coordinator.KillProcess()
+	pool.Client.RunAllstop("pause", build).RequireSuccess(t)
+	threads := pool.Client.InspectBuild(build).Threads
+	require.Len(t, threads, 2)
+	require.Equal(t, name, threads[1].Name)
+	require.NotEqual(t, "stopped", threads[1].State)
 }

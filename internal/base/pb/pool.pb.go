@@ -1248,6 +1248,8 @@ type BuildRecord struct {
 	DecidedEnd *BuildEnd `protobuf:"bytes,40,opt,name=decided_end,json=decidedEnd" json:"decided_end,omitempty"`
 	// Absent or empty while the client has a connection.
 	ClientAbsence *ClientAbsence `protobuf:"bytes,41,opt,name=client_absence,json=clientAbsence" json:"client_absence,omitempty"`
+	// The threads that were recently live, sorted by id. Dropped when the build ends.
+	Threads       []*SavedThread `protobuf:"bytes,42,rep,name=threads" json:"threads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1443,6 +1445,67 @@ func (x *BuildRecord) GetClientAbsence() *ClientAbsence {
 	return nil
 }
 
+func (x *BuildRecord) GetThreads() []*SavedThread {
+	if x != nil {
+		return x.Threads
+	}
+	return nil
+}
+
+// SavedThread lets the next coordinator list a thread whose node and backups are silent.
+type SavedThread struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Info  *ThreadInfo            `protobuf:"bytes,1,opt,name=info" json:"info,omitempty"`
+	// The shard that runs the thread, or that has sent it if its start is yet to be reported.
+	Shard         uint32 `protobuf:"varint,2,opt,name=shard" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedThread) Reset() {
+	*x = SavedThread{}
+	mi := &file_allstop_v1_pool_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedThread) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedThread) ProtoMessage() {}
+
+func (x *SavedThread) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedThread.ProtoReflect.Descriptor instead.
+func (*SavedThread) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SavedThread) GetInfo() *ThreadInfo {
+	if x != nil {
+		return x.Info
+	}
+	return nil
+}
+
+func (x *SavedThread) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
 // ClientAbsence lets the next coordinator continue the wait for a client.
 type ClientAbsence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1455,7 +1518,7 @@ type ClientAbsence struct {
 
 func (x *ClientAbsence) Reset() {
 	*x = ClientAbsence{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1530,7 @@ func (x *ClientAbsence) String() string {
 func (*ClientAbsence) ProtoMessage() {}
 
 func (x *ClientAbsence) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1543,7 @@ func (x *ClientAbsence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientAbsence.ProtoReflect.Descriptor instead.
 func (*ClientAbsence) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClientAbsence) GetDurationMs() int64 {
@@ -1525,7 +1588,7 @@ type BuildOptions struct {
 
 func (x *BuildOptions) Reset() {
 	*x = BuildOptions{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1600,7 @@ func (x *BuildOptions) String() string {
 func (*BuildOptions) ProtoMessage() {}
 
 func (x *BuildOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1613,7 @@ func (x *BuildOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildOptions.ProtoReflect.Descriptor instead.
 func (*BuildOptions) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BuildOptions) GetDebugSession() string {
@@ -1646,7 +1709,7 @@ type BuildEnd struct {
 
 func (x *BuildEnd) Reset() {
 	*x = BuildEnd{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1721,7 @@ func (x *BuildEnd) String() string {
 func (*BuildEnd) ProtoMessage() {}
 
 func (x *BuildEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1734,7 @@ func (x *BuildEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildEnd.ProtoReflect.Descriptor instead.
 func (*BuildEnd) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BuildEnd) GetState() BuildState {
@@ -1756,7 +1819,7 @@ type StoredOutcome struct {
 
 func (x *StoredOutcome) Reset() {
 	*x = StoredOutcome{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[15]
+	mi := &file_allstop_v1_pool_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1831,7 @@ func (x *StoredOutcome) String() string {
 func (*StoredOutcome) ProtoMessage() {}
 
 func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[15]
+	mi := &file_allstop_v1_pool_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1844,7 @@ func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredOutcome.ProtoReflect.Descriptor instead.
 func (*StoredOutcome) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoredOutcome) GetFormatVersion() uint32 {
@@ -1832,13 +1895,16 @@ type BuildUpdate struct {
 	TraceSegmentIndex uint32         `protobuf:"varint,12,opt,name=trace_segment_index,json=traceSegmentIndex" json:"trace_segment_index,omitempty"`
 	DecidedEnd        *BuildEnd      `protobuf:"bytes,40,opt,name=decided_end,json=decidedEnd" json:"decided_end,omitempty"`
 	ClientAbsence     *ClientAbsence `protobuf:"bytes,41,opt,name=client_absence,json=clientAbsence" json:"client_absence,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Each replaces the record's thread with its id, or is added.
+	Threads        []*SavedThread `protobuf:"bytes,42,rep,name=threads" json:"threads,omitempty"`
+	RemovedThreads []uint32       `protobuf:"varint,43,rep,packed,name=removed_threads,json=removedThreads" json:"removed_threads,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BuildUpdate) Reset() {
 	*x = BuildUpdate{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[16]
+	mi := &file_allstop_v1_pool_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1916,7 @@ func (x *BuildUpdate) String() string {
 func (*BuildUpdate) ProtoMessage() {}
 
 func (x *BuildUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[16]
+	mi := &file_allstop_v1_pool_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1929,7 @@ func (x *BuildUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildUpdate.ProtoReflect.Descriptor instead.
 func (*BuildUpdate) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BuildUpdate) GetBuild() ids.Build {
@@ -1978,6 +2044,20 @@ func (x *BuildUpdate) GetClientAbsence() *ClientAbsence {
 	return nil
 }
 
+func (x *BuildUpdate) GetThreads() []*SavedThread {
+	if x != nil {
+		return x.Threads
+	}
+	return nil
+}
+
+func (x *BuildUpdate) GetRemovedThreads() []uint32 {
+	if x != nil {
+		return x.RemovedThreads
+	}
+	return nil
+}
+
 // LogLine is one call of print. Shard and sequence identify it.
 type LogLine struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1999,7 +2079,7 @@ type LogLine struct {
 
 func (x *LogLine) Reset() {
 	*x = LogLine{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[17]
+	mi := &file_allstop_v1_pool_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2091,7 @@ func (x *LogLine) String() string {
 func (*LogLine) ProtoMessage() {}
 
 func (x *LogLine) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[17]
+	mi := &file_allstop_v1_pool_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2104,7 @@ func (x *LogLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogLine.ProtoReflect.Descriptor instead.
 func (*LogLine) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogLine) GetShard() uint32 {
@@ -2100,7 +2180,7 @@ type LogSegment struct {
 
 func (x *LogSegment) Reset() {
 	*x = LogSegment{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[18]
+	mi := &file_allstop_v1_pool_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2192,7 @@ func (x *LogSegment) String() string {
 func (*LogSegment) ProtoMessage() {}
 
 func (x *LogSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[18]
+	mi := &file_allstop_v1_pool_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2205,7 @@ func (x *LogSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSegment.ProtoReflect.Descriptor instead.
 func (*LogSegment) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{18}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogSegment) GetFormatVersion() uint32 {
@@ -2147,7 +2227,7 @@ var File_allstop_v1_pool_proto protoreflect.FileDescriptor
 const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\n" +
 	"\x15allstop/v1/pool.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"V\n" +
+	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\"V\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -2249,7 +2329,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\abackups\x18\x03 \x03(\v2\x10.allstop.v1.PeerR\abackups\x12#\n" +
 	"\rfollows_crash\x18\x04 \x01(\bR\ffollowsCrash\x12)\n" +
 	"\x10follows_handover\x18\x05 \x01(\bR\x0ffollowsHandover\x12\x17\n" +
-	"\ais_copy\x18\x06 \x01(\bR\x06isCopy\"\xa3\b\n" +
+	"\ais_copy\x18\x06 \x01(\bR\x06isCopy\"\xd6\b\n" +
 	"\vBuildRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1f\n" +
@@ -2278,10 +2358,14 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\rfenced_owners\x18  \x03(\tR\ffencedOwners\x125\n" +
 	"\vdecided_end\x18( \x01(\v2\x14.allstop.v1.BuildEndR\n" +
 	"decidedEnd\x12@\n" +
-	"\x0eclient_absence\x18) \x01(\v2\x19.allstop.v1.ClientAbsenceR\rclientAbsence\x1aB\n" +
+	"\x0eclient_absence\x18) \x01(\v2\x19.allstop.v1.ClientAbsenceR\rclientAbsence\x121\n" +
+	"\athreads\x18* \x03(\v2\x17.allstop.v1.SavedThreadR\athreads\x1aB\n" +
 	"\x14SavedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"O\n" +
+	"\vSavedThread\x12*\n" +
+	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"O\n" +
 	"\rClientAbsence\x12\x1f\n" +
 	"\vduration_ms\x18\x01 \x01(\x03R\n" +
 	"durationMs\x12\x1d\n" +
@@ -2315,7 +2399,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\rStoredOutcome\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x06result\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"\xcc\x06\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"\xa8\a\n" +
 	"\vBuildUpdate\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
@@ -2337,7 +2421,9 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x13trace_segment_index\x18\f \x01(\rR\x11traceSegmentIndex\x125\n" +
 	"\vdecided_end\x18( \x01(\v2\x14.allstop.v1.BuildEndR\n" +
 	"decidedEnd\x12@\n" +
-	"\x0eclient_absence\x18) \x01(\v2\x19.allstop.v1.ClientAbsenceR\rclientAbsence\x1aB\n" +
+	"\x0eclient_absence\x18) \x01(\v2\x19.allstop.v1.ClientAbsenceR\rclientAbsence\x121\n" +
+	"\athreads\x18* \x03(\v2\x17.allstop.v1.SavedThreadR\athreads\x12'\n" +
+	"\x0fremoved_threads\x18+ \x03(\rR\x0eremovedThreads\x1aB\n" +
 	"\x14SavedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8b\x02\n" +
@@ -2399,7 +2485,7 @@ func file_allstop_v1_pool_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_pool_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_allstop_v1_pool_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_allstop_v1_pool_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_allstop_v1_pool_proto_goTypes = []any{
 	(Departure)(0),           // 0: allstop.v1.Departure
 	(NodeHealth)(0),          // 1: allstop.v1.NodeHealth
@@ -2417,29 +2503,31 @@ var file_allstop_v1_pool_proto_goTypes = []any{
 	(*Handover)(nil),         // 13: allstop.v1.Handover
 	(*LogConfiguration)(nil), // 14: allstop.v1.LogConfiguration
 	(*BuildRecord)(nil),      // 15: allstop.v1.BuildRecord
-	(*ClientAbsence)(nil),    // 16: allstop.v1.ClientAbsence
-	(*BuildOptions)(nil),     // 17: allstop.v1.BuildOptions
-	(*BuildEnd)(nil),         // 18: allstop.v1.BuildEnd
-	(*StoredOutcome)(nil),    // 19: allstop.v1.StoredOutcome
-	(*BuildUpdate)(nil),      // 20: allstop.v1.BuildUpdate
-	(*LogLine)(nil),          // 21: allstop.v1.LogLine
-	(*LogSegment)(nil),       // 22: allstop.v1.LogSegment
-	nil,                      // 23: allstop.v1.NodeRecord.LabelsEntry
-	nil,                      // 24: allstop.v1.NodeLoad.UserDemandsEntry
-	nil,                      // 25: allstop.v1.Shard.SelectorEntry
-	nil,                      // 26: allstop.v1.BuildRecord.SavedLineCountsEntry
-	nil,                      // 27: allstop.v1.BuildUpdate.SavedLineCountsEntry
-	(*Program)(nil),          // 28: allstop.v1.Program
-	(*ArtifactRef)(nil),      // 29: allstop.v1.ArtifactRef
-	(*Value)(nil),            // 30: allstop.v1.Value
+	(*SavedThread)(nil),      // 16: allstop.v1.SavedThread
+	(*ClientAbsence)(nil),    // 17: allstop.v1.ClientAbsence
+	(*BuildOptions)(nil),     // 18: allstop.v1.BuildOptions
+	(*BuildEnd)(nil),         // 19: allstop.v1.BuildEnd
+	(*StoredOutcome)(nil),    // 20: allstop.v1.StoredOutcome
+	(*BuildUpdate)(nil),      // 21: allstop.v1.BuildUpdate
+	(*LogLine)(nil),          // 22: allstop.v1.LogLine
+	(*LogSegment)(nil),       // 23: allstop.v1.LogSegment
+	nil,                      // 24: allstop.v1.NodeRecord.LabelsEntry
+	nil,                      // 25: allstop.v1.NodeLoad.UserDemandsEntry
+	nil,                      // 26: allstop.v1.Shard.SelectorEntry
+	nil,                      // 27: allstop.v1.BuildRecord.SavedLineCountsEntry
+	nil,                      // 28: allstop.v1.BuildUpdate.SavedLineCountsEntry
+	(*Program)(nil),          // 29: allstop.v1.Program
+	(*ArtifactRef)(nil),      // 30: allstop.v1.ArtifactRef
+	(*ThreadInfo)(nil),       // 31: allstop.v1.ThreadInfo
+	(*Value)(nil),            // 32: allstop.v1.Value
 }
 var file_allstop_v1_pool_proto_depIdxs = []int32{
 	4,  // 0: allstop.v1.NodeRecord.peer:type_name -> allstop.v1.Peer
-	23, // 1: allstop.v1.NodeRecord.labels:type_name -> allstop.v1.NodeRecord.LabelsEntry
+	24, // 1: allstop.v1.NodeRecord.labels:type_name -> allstop.v1.NodeRecord.LabelsEntry
 	0,  // 2: allstop.v1.NodeRecord.departure:type_name -> allstop.v1.Departure
 	10, // 3: allstop.v1.NodeLoad.impairment:type_name -> allstop.v1.Impairment
 	9,  // 4: allstop.v1.NodeLoad.free_slots:type_name -> allstop.v1.FreeSlots
-	24, // 5: allstop.v1.NodeLoad.user_demands:type_name -> allstop.v1.NodeLoad.UserDemandsEntry
+	25, // 5: allstop.v1.NodeLoad.user_demands:type_name -> allstop.v1.NodeLoad.UserDemandsEntry
 	8,  // 6: allstop.v1.NodeLoad.slot_uses:type_name -> allstop.v1.SlotUse
 	7,  // 7: allstop.v1.NodeLoad.copy_protection:type_name -> allstop.v1.CopyProtection
 	2,  // 8: allstop.v1.Impairment.kind:type_name -> allstop.v1.ImpairmentKind
@@ -2447,7 +2535,7 @@ var file_allstop_v1_pool_proto_depIdxs = []int32{
 	1,  // 10: allstop.v1.NodeStatus.health:type_name -> allstop.v1.NodeHealth
 	6,  // 11: allstop.v1.NodeStatus.load:type_name -> allstop.v1.NodeLoad
 	10, // 12: allstop.v1.NodeStatus.impairment:type_name -> allstop.v1.Impairment
-	25, // 13: allstop.v1.Shard.selector:type_name -> allstop.v1.Shard.SelectorEntry
+	26, // 13: allstop.v1.Shard.selector:type_name -> allstop.v1.Shard.SelectorEntry
 	14, // 14: allstop.v1.Shard.current:type_name -> allstop.v1.LogConfiguration
 	14, // 15: allstop.v1.Shard.active:type_name -> allstop.v1.LogConfiguration
 	13, // 16: allstop.v1.Shard.handover:type_name -> allstop.v1.Handover
@@ -2455,36 +2543,39 @@ var file_allstop_v1_pool_proto_depIdxs = []int32{
 	14, // 18: allstop.v1.Handover.log:type_name -> allstop.v1.LogConfiguration
 	4,  // 19: allstop.v1.LogConfiguration.owner:type_name -> allstop.v1.Peer
 	4,  // 20: allstop.v1.LogConfiguration.backups:type_name -> allstop.v1.Peer
-	28, // 21: allstop.v1.BuildRecord.program:type_name -> allstop.v1.Program
-	17, // 22: allstop.v1.BuildRecord.options:type_name -> allstop.v1.BuildOptions
+	29, // 21: allstop.v1.BuildRecord.program:type_name -> allstop.v1.Program
+	18, // 22: allstop.v1.BuildRecord.options:type_name -> allstop.v1.BuildOptions
 	12, // 23: allstop.v1.BuildRecord.shards:type_name -> allstop.v1.Shard
-	29, // 24: allstop.v1.BuildRecord.log_segments:type_name -> allstop.v1.ArtifactRef
-	22, // 25: allstop.v1.BuildRecord.log_tail:type_name -> allstop.v1.LogSegment
-	26, // 26: allstop.v1.BuildRecord.saved_line_counts:type_name -> allstop.v1.BuildRecord.SavedLineCountsEntry
-	18, // 27: allstop.v1.BuildRecord.end:type_name -> allstop.v1.BuildEnd
-	29, // 28: allstop.v1.BuildRecord.trace_segments:type_name -> allstop.v1.ArtifactRef
-	18, // 29: allstop.v1.BuildRecord.decided_end:type_name -> allstop.v1.BuildEnd
-	16, // 30: allstop.v1.BuildRecord.client_absence:type_name -> allstop.v1.ClientAbsence
-	3,  // 31: allstop.v1.BuildEnd.state:type_name -> allstop.v1.BuildState
-	30, // 32: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
-	29, // 33: allstop.v1.BuildEnd.stored_outcome:type_name -> allstop.v1.ArtifactRef
-	29, // 34: allstop.v1.BuildEnd.failure_cut:type_name -> allstop.v1.ArtifactRef
-	30, // 35: allstop.v1.StoredOutcome.result:type_name -> allstop.v1.Value
-	12, // 36: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
-	29, // 37: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
-	22, // 38: allstop.v1.BuildUpdate.log_tail:type_name -> allstop.v1.LogSegment
-	27, // 39: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
-	18, // 40: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
-	29, // 41: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
-	18, // 42: allstop.v1.BuildUpdate.decided_end:type_name -> allstop.v1.BuildEnd
-	16, // 43: allstop.v1.BuildUpdate.client_absence:type_name -> allstop.v1.ClientAbsence
-	30, // 44: allstop.v1.LogLine.attachment:type_name -> allstop.v1.Value
-	21, // 45: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	30, // 24: allstop.v1.BuildRecord.log_segments:type_name -> allstop.v1.ArtifactRef
+	23, // 25: allstop.v1.BuildRecord.log_tail:type_name -> allstop.v1.LogSegment
+	27, // 26: allstop.v1.BuildRecord.saved_line_counts:type_name -> allstop.v1.BuildRecord.SavedLineCountsEntry
+	19, // 27: allstop.v1.BuildRecord.end:type_name -> allstop.v1.BuildEnd
+	30, // 28: allstop.v1.BuildRecord.trace_segments:type_name -> allstop.v1.ArtifactRef
+	19, // 29: allstop.v1.BuildRecord.decided_end:type_name -> allstop.v1.BuildEnd
+	17, // 30: allstop.v1.BuildRecord.client_absence:type_name -> allstop.v1.ClientAbsence
+	16, // 31: allstop.v1.BuildRecord.threads:type_name -> allstop.v1.SavedThread
+	31, // 32: allstop.v1.SavedThread.info:type_name -> allstop.v1.ThreadInfo
+	3,  // 33: allstop.v1.BuildEnd.state:type_name -> allstop.v1.BuildState
+	32, // 34: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
+	30, // 35: allstop.v1.BuildEnd.stored_outcome:type_name -> allstop.v1.ArtifactRef
+	30, // 36: allstop.v1.BuildEnd.failure_cut:type_name -> allstop.v1.ArtifactRef
+	32, // 37: allstop.v1.StoredOutcome.result:type_name -> allstop.v1.Value
+	12, // 38: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
+	30, // 39: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
+	23, // 40: allstop.v1.BuildUpdate.log_tail:type_name -> allstop.v1.LogSegment
+	28, // 41: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
+	19, // 42: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
+	30, // 43: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
+	19, // 44: allstop.v1.BuildUpdate.decided_end:type_name -> allstop.v1.BuildEnd
+	17, // 45: allstop.v1.BuildUpdate.client_absence:type_name -> allstop.v1.ClientAbsence
+	16, // 46: allstop.v1.BuildUpdate.threads:type_name -> allstop.v1.SavedThread
+	32, // 47: allstop.v1.LogLine.attachment:type_name -> allstop.v1.Value
+	22, // 48: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_proto_init() }
@@ -2492,6 +2583,7 @@ func file_allstop_v1_pool_proto_init() {
 	if File_allstop_v1_pool_proto != nil {
 		return
 	}
+	file_allstop_v1_epoch_proto_init()
 	file_allstop_v1_interpreter_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2499,7 +2591,7 @@ func file_allstop_v1_pool_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_pool_proto_rawDesc), len(file_allstop_v1_pool_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

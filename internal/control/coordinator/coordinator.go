@@ -158,6 +158,7 @@ func New(config Config) *Coordinator {
 	// A stop may come before any node has received main, in any term. If main has ended, the state of its shard says so.
 	mainShard := findMainShard(config.Record.Shards)
 	c.threads.PlaceThread(shard.NewMainInfo(mainShard), mainShard)
+	c.threads.InheritThreads(config.Record.Threads)
 	c.client, c.fileQueries, c.presence = newClientLink(config.Record), userfilecache.NewRelay(), cmp.Or(config.Presence, newClientPresence(config))
 	c.done, c.stop = context.WithCancel(context.Background())
 	c.running, c.stopRunning = context.WithCancel(c.done)
@@ -198,6 +199,7 @@ func (c *Coordinator) RunBuild(ctx context.Context) {
 	workers.Go(func() { c.runPlacement(c.running) })
 	workers.Go(func() { c.runLogSaver(c.running) })
 	workers.Go(func() { c.runTraceSaver(c.running) })
+	workers.Go(func() { c.runThreadSaver(c.running) })
 	workers.Go(func() { c.monitorSessionAccess(c.running) })
 	workers.Wait()
 	switch {

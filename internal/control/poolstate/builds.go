@@ -185,6 +185,7 @@ func (s *State) updateBuild(update *pb.BuildUpdate, timeUnixMs int64) (*pb.Build
 	if update.DebugState != nil {
 		record.DebugState = update.DebugState
 	}
+	record.Threads = mergeThreads(record.Threads, update)
 	record.DecidedEnd = cmp.Or(update.DecidedEnd, record.DecidedEnd)
 	record.ClientAbsence = cmp.Or(update.ClientAbsence, record.ClientAbsence)
 	if update.End != nil {
@@ -245,13 +246,31 @@ func mergeShards(table, changed []*pb.Shard) ([]*pb.Shard, error) {
 	return table, nil
 }
 
+// mergeThreads returns threads, or a new list with the changes in update.
+func mergeThreads(threads []*pb.SavedThread, update *pb.BuildUpdate) []*pb.SavedThread {
+	if len(update.Threads) == 0 && len(update.RemovedThreads) == 0 {
+		return threads
+	}
+	isObsolete := map[uint32]bool{}
+	for _, id := range update.RemovedThreads {
+		isObsolete[id] = true
+	}
+	for _, thread := range update.Threads {
+		isObsolete[thread.Info.GetId()] = true
+	}
+	threads = slices.DeleteFunc(slices.Clone(threads), func(thread *pb.SavedThread) bool { return isObsolete[thread.Info.GetId()] })
+	threads = append(threads, update.Threads...)
+	slices.SortFunc(threads, func(first, second *pb.SavedThread) int { return cmp.Compare(first.Info.GetId(), second.Info.GetId()) })
+	return threads
+}
+
 // endBuild stores record, which is a copy, with its end.
 func (s *State) endBuild(record *pb.BuildRecord, end *pb.BuildEnd, timeUnixMs int64) {
 	end.EndTimeUnixMs = cmp.Or(end.EndTimeUnixMs, timeUnixMs)
 	s.renewReservation(record.Id, timeUnixMs)
 	wasRunning := !record.Queued
 	record.End, record.DecidedEnd, record.ClientAbsence, record.Queued = end, nil, nil, false
-	record.Program, record.Shards, record.DebugState, record.SavedLineCounts, record.FencedOwners = nil, nil, nil, nil, nil
+	record.Program, record.Shards, record.DebugState, record.SavedLineCounts, record.FencedOwners, record.Threads = nil, nil, nil, nil, nil, nil
 	s.storeBuild(record)
 	s.recordEnd(record.Owner, wasRunning)
 	s.admitBuilds()

@@ -10,6 +10,7 @@ import (
 	"allstop/test/harness/knownbug"
 )
 
+// The predecessor has failed before it saved thread 2.
 func TestSuccessorListsAThreadWhoseNodeAndBackupsAreSilent(t *testing.T) {
 	f := newFixture(t, 2)
 	f.silentShards[1] = true

@@ -116,7 +116,7 @@ func (c *Coordinator) ListStopNotices() (notices []string) {
 		notices = append(notices, "The coordinator has failed, and no node of the build could tell its successor whether the build was stopped. It stays stopped until you resume it.")
 	}
 	if len(shown.UnlistedNodes) > 0 {
-		notices = append(notices, fmt.Sprintf("The threads on %s may be missing from this stop until the new coordinator has learned of them.", formatNodeNames(shown.UnlistedNodes)))
+		notices = append(notices, fmt.Sprintf("The threads on %s may be missing from this stop, or may have ended, until the new coordinator has learned of them.", formatNodeNames(shown.UnlistedNodes)))
 	}
 	return notices
 }

@@ -93,6 +93,9 @@ func (c *Coordinator) buildFirstRevision() *revision {
 func (c *Coordinator) listKnownThreads(id ids.Shard, shard *snapshot.Shard) {
 	if shard.Report == nil {
 		shard.KnownThreads, shard.IsUnlisted = c.config.Threads.ListShardThreads(id), c.LacksThreadList(id)
+		if shard.IsUnlisted && shard.State != stateStopped {
+			shard.KnownThreads = append(shard.KnownThreads, c.config.Threads.ListInheritedThreads(id)...)
+		}
 	}
 }
 

@@ -20,6 +20,8 @@ type ThreadTable struct {
 	byShard map[ids.Shard]map[ids.Thread]*pb.ThreadInfo
 	ended   map[ids.Thread]bool
 	failed  map[ids.Thread]*pb.ThreadInfo
+	// inherited holds what an earlier term has saved of each shard whose owner has not sent its state in this one.
+	inherited map[ids.Shard][]*pb.ThreadInfo
 }
 
 // NewThreadTable returns an empty table.
@@ -33,6 +35,9 @@ func NewThreadTable() *ThreadTable {
 // ApplyEvents records the spawns, starts, moves and ends in events. A repetition has no effect.
 func (t *ThreadTable) ApplyEvents(events *pb.ShardEvents) {
 	shard := ids.Shard(events.Shard)
+	if events.Full {
+		delete(t.inherited, shard)
+	}
 	for _, info := range events.Spawned {
 		t.placeSentThread(info, shard, ids.Shard(info.Shard))
 	}
