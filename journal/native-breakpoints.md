@@ -138,6 +138,20 @@ These are three alternating runs of e8326789 and 0a31c0f0, on four virtual cores
 A false condition still costs under a third of GDB's. The runs differ by more than the versions in the first four rows. In the last, all three runs are higher, but its negative figure shows its noise, and the tests themselves took 18 to 21 ms against 24 to 26.
 The limits of 100 µs and 5 ms were each exceeded in some runs, which an idle host would have to settle.
 
+Six more alternating runs of e8326789 and 391c131e had three virtual cores of the same 32, at a load average of 27 to 94. Compilations shared those cores during part of the first two pairs.
+
+| Figure | e8326789 | 391c131e | Medians |
+|---|---|---|---|
+| A false condition, µs | 107, 82, 75, 81, 80, 69 | 61, 83, 73, 96, 78, 86 | 81 and 80 |
+| GDB 13 in the same runs, µs | 301, 339, 295, 337, 374, 346 | 285, 355, 326, 357, 332, 370 | 338 and 344 |
+| A local process without a breakpoint, ms | 4.8, 2.2, 2.4, 2.3, 2.6, 2.1 | 2.3, 2.1, 2.2, 2.7, 1.9, 2.2 | 2.4 and 2.2 |
+| What a breakpoint adds to it, ms | 2.9, 3.4, 4.1, 2.3, 4.1, 3.2 | 3.7, 4.1, 3.4, 3.9, 3.1, 3.6 | 3.3 and 3.6 |
+| To a process on a node, in one test, ms | 2.3, 3.6, 2.6, 3.0, 3.3, 3.3 | 3.3, 2.4, 3.3, 4.3, 3.3, 3.2 | 3.2 and 3.3 |
+| The same, as a test, ms | 4.8, 5.3, 1.4, 4.5, 2.4, 2.7 | 3.2, 3.5, 4.2, 7.2, 3.6, 3.0 | 3.6 and 3.5 |
+
+The medians differ by at most 0.3 ms for a process and 1 µs for a false condition, which is less than the runs of one version do. The higher cost as a test did not repeat.
+The new version stayed below 100 µs and a third of GDB's time in all six runs, and below 5 ms in 17 of 18 figures. No idle host was measured.
+
 ## Open
 
 - A program cannot gain privileges while a tracer without them follows it.
