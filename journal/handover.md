@@ -61,6 +61,13 @@ The runtime cannot know whether a thread will run another large command ([storag
 - A replay that ended after the freeze completed its statement, so the owner's report was one line ahead of the image.
 - The fault suite found hits missing from that revision: their breakpoint had been removed during the stop, so the successor's repetition was ignored. Such a hit now stays.
 
+## Faults at each step
+
+`go run ./test/simulation --handovers` begins a full disk, a pause or an isolation of 45 s at each of six steps. A seed has 42 cases and takes 25 to 40 s of processor time.
+The first version filled the disk of one backup, and missed the mutant `handover-keeps-backups`: the write quorum does without one, and a real backup has 192 MiB of memory besides.
+It now fills two, which acknowledge nothing. That mutant then also exposed [late-successor-fails-build](bugs/late-successor-fails-build.md). The mutant `handover-keeps-successor` hangs at the step `received`.
+A controller's full disk is not simulated, since that controller exits.
+
 ## Rows
 
 | Row | End | Test |

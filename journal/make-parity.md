@@ -13,6 +13,7 @@ A call lent its token while it waited for the pool, and then waited for a token 
 | Wait as a throttle only | Chosen. After 20 ms without a repayment, waiters take the cores that blocked processes leave idle, and after 1 s one continues in any case. Their debt is repaid before Make gets a token. |
 
 The count of blocked processes comes from `/proc`, and is an estimate. It decides only when a job continues, never whether.
+So a job that returns from the pool does still wait, as the manual says, but no result and no end of a build depends on a token. With N waiters, no repayment and busy cores, the last one waits N seconds.
 
 ## Standard input
 
@@ -24,6 +25,8 @@ The script on the node instead gives the call one line, and reads that line itse
 `SIGTERM` for Make alone reaches only its direct children, so a recursive Make below a shell would keep its partial target. `SIGINT` may be ignored. A signal for the process group would reach the user's other processes.
 The supervisor therefore signals each descendant before it lists that one's children. Make then has its signal before a recipe exits, and the commands of a `trap` are spared.
 
+`SIGTERM` for the client alone is no ending of the differential test. It reaches Make, and a recipe's subshell outlives that, as under plain Make.
+
 ## Real projects
 
 Three local nodes on four shared cores, an empty cache, one run each. Plain `make -j4` and `allstop make` ran in the same path, from copies of one configured tree, and all files and modes were compared.
@@ -32,5 +35,6 @@ Three local nodes on four shared cores, an empty cache, one run each. Plain `mak
 |---|---|---|---|
 | xz 5.4.1 | 191 / 0 | 191 / 0 | None of 1,043 |
 | Git 2.39.5 with `-O0` | 505 / 2 | 505 / 2 | Of 5,559, `boilerplates.made`, which holds the date |
+| PostgreSQL 20devel (c06fff6daf3) with `-O0`, on three cores and with `make -j3` | 1,427 / 0 | 1,427 / 0 | None of 9,453 |
 
 One run of Git stayed local. It defines a macro as `/proc/self/exe`, which the client resolved to its own program, and an unrelated `.allstopignore` lay below that one's directory. A word in `/proc/self` now names no directory.
