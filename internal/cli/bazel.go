@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -56,7 +55,7 @@ each action is a thread on the pool. Only --config, --priority and --share befor
 		}
 		index := findBazelCommand(arguments)
 		if index < 0 || !slices.Contains(executingBazelCommands, arguments[index]) || app.getConfigPath() == "" {
-			return app.runBazel(ctx, program, arguments, app.Stdin, app.Stdout)
+			return app.runBazel(ctx, program, arguments)
 		}
 		return app.runBazelOnPool(ctx, program, arguments, index)
 	})
@@ -97,14 +96,7 @@ func (app *application) runBazelOnPool(ctx context.Context, program string, argu
 	}
 	endBuild := sync.OnceFunc(build.EndBuild)
 	defer endBuild()
-	started := startedBuild{Build: build, endBuild: endBuild, workspaceRoot: root}
-	if root != "" {
-		outputBase, err := app.readOutputBase(ctx, program, arguments[:commandIndex])
-		if err != nil {
-			return err
-		}
-		started.inputs = workspace.NewBazelInputChecker(outputBase)
-	}
+	started := startedBuild{build, endBuild, root, sync.OnceValue(func() []*workspace.BazelInputChecker { return app.createInputCheckers(root) })}
 	serverCtx, stopServer := context.WithCancel(ctx)
 	serverErr := make(chan error, 1)
 	go func() {
@@ -112,7 +104,7 @@ func (app *application) runBazelOnPool(ctx context.Context, program string, argu
 	}()
 	err = app.runBazel(ctx, program, slices.Insert(arguments, commandIndex+1,
 		"--remote_executor=grpc://"+listener.Addr().String(), "--remote_cache=", "--noremote_upload_local_results", "--remote_download_outputs=all",
-		"--experimental_remote_cache_eviction_retries=5", fmt.Sprint("--jobs=", build.Capacity.GetJobCount())), app.Stdin, app.Stdout)
+		"--experimental_remote_cache_eviction_retries=5", fmt.Sprint("--jobs=", build.Capacity.GetJobCount())))
 	if err == nil {
 		// Bazel has repeated or ignored each action that has failed.
 		build.ForgiveFailures()
@@ -121,34 +113,29 @@ func (app *application) runBazelOnPool(ctx context.Context, program string, argu
 	return errors.Join(err, <-serverErr)
 }
 
-// readOutputBase returns the real path of the output base that Bazel has with startupOptions.
-func (app *application) readOutputBase(ctx context.Context, program string, startupOptions []string) (string, error) {
-	var output strings.Builder
-	if err := app.runBazel(ctx, program, slices.Concat(startupOptions, []string{"info", "output_base"}), nil, &output); err != nil {
-		return "", err
+// createInputCheckers must follow the start of Bazel's server for the workspace at root.
+func (app *application) createInputCheckers(root string) (checkers []*workspace.BazelInputChecker) {
+	for _, outputBase := range workspace.ListBazelOutputBases(root) {
+		checkers = append(checkers, workspace.NewBazelInputChecker(outputBase))
 	}
-	// A wrapper may print other lines first.
-	lines := strings.Split(strings.TrimSuffix(output.String(), "\n"), "\n")
-	outputBase, err := filepath.EvalSymlinks(lines[len(lines)-1])
-	if err != nil || !filepath.IsAbs(outputBase) {
-		return "", newUsageError("`bazel info output_base` has printed %q, expected the absolute path of a directory", output.String())
+	if len(checkers) == 0 {
+		fmt.Fprintln(app.Stderr, "allstop: Bazel's server is not among your processes, so no .allstopignore of an external repository applies")
 	}
-	return outputBase, nil
+	return checkers
 }
 
 // startedBuild is a build that ends once, whether or not the server has used it.
 type startedBuild struct {
 	*remoteaction.Build
-	endBuild      func()
-	workspaceRoot string
-	// inputs is nil outside a workspace, where Bazel runs no action.
-	inputs *workspace.BazelInputChecker
+	endBuild         func()
+	workspaceRoot    string
+	getInputCheckers func() []*workspace.BazelInputChecker
 }
 
 // RunCommand refuses a command with an excluded input. It also records the sources of what command has compiled or linked.
 func (b startedBuild) RunCommand(ctx context.Context, command *reapi.Command) (*reapi.Result, error) {
-	if b.inputs != nil {
-		if err := b.inputs.CheckInputs(command.Directory, command.Inputs); err != nil {
+	for _, checker := range b.getInputCheckers() {
+		if err := checker.CheckInputs(command.Directory, command.Inputs); err != nil {
 			return nil, status.Error(codes.FailedPrecondition, err.Error())
 		}
 	}
@@ -161,12 +148,12 @@ func (b startedBuild) RunCommand(ctx context.Context, command *reapi.Command) (*
 
 func (b startedBuild) EndBuild() { b.endBuild() }
 
-func (app *application) runBazel(ctx context.Context, program string, arguments []string, stdin io.Reader, stdout io.Writer) error {
+func (app *application) runBazel(ctx context.Context, program string, arguments []string) error {
 	if ctx.Err() != nil {
 		return errInterrupted
 	}
 	process := exec.Command(program, arguments...) //nolint:noctx // A signal ends ctx, and Bazel decides what follows from it.
-	process.Stdin, process.Stdout, process.Stderr = stdin, stdout, app.Stderr
+	process.Stdin, process.Stdout, process.Stderr = app.Stdin, app.Stdout, app.Stderr
 	err := signalrelay.RunCommand(process, append(listTerminationSignals(), os.Interrupt)...)
 	if process.ProcessState == nil {
 		return withExitCode(exitUsage, err)

@@ -155,7 +155,9 @@ func TestBazel(t *testing.T) {
 		"WORKSPACE": {}, ".allstopignore": {Data: []byte("licensed\n")}, "licensed": {Data: []byte("text")}, "public": {},
 		"BUILD": {Data: []byte(`[genrule(name = "copy_" + name, srcs = [name], outs = [name + ".copy"], cmd = "cp $< $@") for name in ["licensed", "public"]]`)},
 	}))
-	harness.RunCommand(t, w.newCommand("build", "--override_repository=library="+library, "@library//:copy_public")).RequireSuccess(t)
+	// No command but a build accepts this option file.
+	require.NoError(t, os.WriteFile(library+".bazelrc", []byte("build -- @library//:copy_public\n"), 0o644))
+	harness.RunCommand(t, w.newCommand("--bazelrc="+library+".bazelrc", "build", "--override_repository=library="+library)).RequireSuccess(t)
 	result = harness.RunCommand(t, w.newCommand("build", "--override_repository=library="+library, "@library//:copy_licensed"))
 	require.NotZero(t, result.ExitCode)
 	require.Regexp(t, `(?s)an .allstopignore excludes \S+/library/licensed.* 0 actions on the pool, 0 cache hits`, result.Stderr)

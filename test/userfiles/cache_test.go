@@ -202,10 +202,11 @@ func TestEntryOfARemoteProgramDependsOnTheTimesThatItHasRead(t *testing.T) {
 	harness.SkipWithoutPrograms(t, "gzip")
 	p := newProject(t, startCluster(t), "alice", files{"src/input": "text\n", "src/other": ""})
 	for script, usesTime := range map[string]bool{
-		"stat --format=%Y SRC/input":                    true,
-		"gzip <SRC/input | cksum":                       true,
-		"test SRC/input -nt SRC/other; echo $?":         true,
-		"read -r line <SRC/input; echo $line; cd SRC/.": false,
+		"stat --format=%Y SRC/input":                           true,
+		"link SRC/input new; stat --format=%Y new; unlink new": true,
+		"gzip <SRC/input | cksum":                              true,
+		"test SRC/input -nt SRC/other; echo $?":                true,
+		"read -r line <SRC/input; echo $line; cd SRC/.":        false,
 	} {
 		for index, seconds := range []string{"1000000000", "1200000000"} {
 			runOnHost(t, p.directory, "touch -d @1100000000 src/other; touch -d @"+seconds+" src/input")

@@ -20,3 +20,13 @@ func TestListingUnderATracerOfTheEdgeShowsTheInodeNumbersOfStat(t *testing.T) {
 	require.Contains(t, o.output, "3 3\n", o.FallbackReason)
 	knownbug.ExpectFailure(t, "remote-edge-lists-other-inodes", "3 3\n", o.output)
 }
+
+// On a node TMPDIR is another file system, so mv creates the directory anew.
+func TestDirectoryFromTheTemporaryDirectoryInheritsNoSetgidBit(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, startCluster(t), "alice", files{"src/script": "mkdir $TMPDIR/new; mv $TMPDIR/new .; stat --format=%a new", "build/unused": ""})
+	runOnHost(t, p.directory, "chmod g+s build")
+	o := p.runScript("sh SRC/script")
+	require.True(t, o.exitCode == 0 || o.FallbackReason != "", o.output)
+	knownbug.ExpectFailure(t, "edge-drops-special-mode-bits", true, o.FallbackReason != "" || len(o.output) == len("755\n"))
+}

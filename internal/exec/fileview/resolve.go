@@ -121,6 +121,8 @@ func (s *Session) usePath(tid int, name string, effect intercept.Effect) (*entry
 		return nil, err
 	}
 	e.contentUse = e.contentUse.addEffect(effect)
+	// The status of a further name is reported under that name.
+	e.isTimeVisible = e.isTimeVisible || effect&intercept.AddsHardLink != 0
 	e.isWritten = e.isWritten || effect&intercept.Writes != 0
 	e.mayBeRemoved = e.mayBeRemoved || effect&intercept.Relinks != 0
 	if !e.isRelinked && (effect&intercept.Relinks != 0 || effect&intercept.Creates != 0 && !e.exists()) {

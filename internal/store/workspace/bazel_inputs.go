@@ -1,9 +1,12 @@
 package workspace
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 )
@@ -26,6 +29,30 @@ type inputEntry struct {
 	linkedPath string
 }
 
+// ListBazelOutputBases returns the real output base of each running Bazel server of the user for the workspace at the real path root.
+// `bazel info` would fail for options of a .bazelrc that only a build accepts.
+func ListBazelOutputBases(root string) (outputBases []string) {
+	links, _ := filepath.Glob("/proc/[0-9]*/cwd") // The pattern is valid.
+	for _, link := range links {
+		if directory, _ := os.Readlink(link); directory != root {
+			continue
+		}
+		commandLine, _ := os.ReadFile(filepath.Dir(link) + "/cmdline") // The process may have exited.
+		arguments := strings.Split(string(commandLine), "\x00")
+		if !slices.ContainsFunc(arguments, func(argument string) bool { return strings.HasPrefix(argument, "--workspace_directory=") }) {
+			continue
+		}
+		for _, argument := range arguments {
+			if value, isOutputBase := strings.CutPrefix(argument, "--output_base="); isOutputBase {
+				if outputBase, err := filepath.EvalSymlinks(value); err == nil {
+					outputBases = append(outputBases, outputBase)
+				}
+			}
+		}
+	}
+	return outputBases
+}
+
 // NewBazelInputChecker returns a checker for one build in the real path outputBase. The rules above that do not apply to Bazel's own files.
 func NewBazelInputChecker(outputBase string) *BazelInputChecker {
 	return &BazelInputChecker{outputBase: outputBase, entries: map[string]*inputEntry{outputBase: {}}}
@@ -34,7 +61,7 @@ func NewBazelInputChecker(outputBase string) *BazelInputChecker {
 // CheckInputs returns an error if an .allstopignore excludes one of inputs. Those are below or beside directory, which stands for the execution root.
 func (c *BazelInputChecker) CheckInputs(directory string, inputs []string) error {
 	executionRoots, err := os.ReadDir(filepath.Join(c.outputBase, "execroot"))
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	c.mutex.Lock()

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness/knownbug"
 )
 
 func TestExcludedInputsOfBazelAreFoundThroughLinks(t *testing.T) {
@@ -30,4 +32,10 @@ func TestExcludedInputsOfBazelAreFoundThroughLinks(t *testing.T) {
 		err := checker.CheckInputs("/input/root", []string{filepath.Join("/input/root", input)})
 		require.Equal(t, isExcluded, err != nil, "%s: %v", input, err)
 	}
+}
+
+func TestTargetOfAnExcludedLinkInAnExternalRepositoryIsFound(t *testing.T) {
+	base := writeFiles(t, t.TempDir(), map[string]string{"execroot/main/external/library/.allstopignore": "alias\n", "execroot/main/external/library/real": ""})
+	require.NoError(t, os.Symlink("real", base+"/execroot/main/external/library/alias"))
+	knownbug.ExpectFailure(t, "bazel-external-repository-leaks", true, NewBazelInputChecker(base).CheckInputs("/root", []string{"/root/external/library/real"}) != nil)
 }
