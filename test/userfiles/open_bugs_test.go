@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/base/pb"
+	"allstop/internal/client/userfiles"
 	"allstop/test/harness"
 	"allstop/test/harness/knownbug"
 )
@@ -29,4 +31,23 @@ func TestDirectoryFromTheTemporaryDirectoryInheritsNoSetgidBit(t *testing.T) {
 	o := p.runScript("sh SRC/script")
 	require.True(t, o.exitCode == 0 || o.FallbackReason != "", o.output)
 	knownbug.ExpectFailure(t, "edge-drops-special-mode-bits", true, o.FallbackReason != "" || len(o.output) == len("755\n"))
+}
+
+func TestEntryOfARemoteProgramDependsOnTheTimeOfADirectory(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, startCluster(t), "alice", files{"src/data/input": ""})
+	const script = "stat --format=%Y SRC/data"
+	p.requireLocalResult(script)
+	runOnHost(t, p.directory, "touch -d @1000000000 src/data")
+	knownbug.ExpectFailure(t, "remote-program-cache-ignores-times", "1000000000\n", p.runScript(script).output)
+}
+
+func TestActionWithAPropertyMayTestItsPermissionToWrite(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, startCluster(t), "alice", files{"src/unused": "", "build/unused": ""})
+	runOnHost(t, p.directory, "mkdir -m 555 src/protected")
+	o := p.runScript("test -w SRC/protected", func(config *userfiles.JobConfig) {
+		config.IsAction, config.ActionOptions = true, &pb.ActionOptions{HasNoFallback: true}
+	})
+	knownbug.ExpectFailure(t, "action-tests-write-permission", "", o.FallbackReason)
 }

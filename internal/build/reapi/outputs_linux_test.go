@@ -9,6 +9,8 @@ import (
 	repb "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"allstop/test/harness/knownbug"
 )
 
 func TestUnreadableEntriesOfAnOutputDirectoryAreCollected(t *testing.T) {
@@ -34,4 +36,10 @@ func TestUnreadableEntriesOfAnOutputDirectoryAreCollected(t *testing.T) {
 	require.True(t, tree.Root.Files[0].IsExecutable)
 	require.Equal(t, "data", tree.Children[0].Files[0].Name)
 	require.False(t, tree.Children[0].Files[0].IsExecutable)
+}
+
+func TestWorkingDirectoryNeedsNoInput(t *testing.T) {
+	f := startServer(t, 0)
+	_, err := f.ExecuteAction(f.UploadAction(&repb.Action{}, &repb.Command{Arguments: []string{"true"}, WorkingDirectory: "main"}, nil))
+	knownbug.ExpectFailure(t, "action-lacks-working-directory", true, err == nil)
 }
