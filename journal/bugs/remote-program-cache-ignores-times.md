@@ -15,4 +15,4 @@ Comparing the times of all used files was rejected, since a generator that the b
 
 **Test** `TestEntryOfARemoteProgramDependsOnTheTimesThatItHasRead`. `TestEntryOfARemoteProgramDependsOnTheTimeOfADirectory` is an expected failure.
 
-**Cost** Most programs call `fstat` on their inputs, so a `--remote` program now runs again in a fresh checkout, and after its generated inputs have been built again. Compilations and links are not affected. Each call costs the agent one more `readlink`.
+**Cost** Most programs call `fstat` on their inputs, so a `--remote` program now runs again in a fresh checkout, and after its generated inputs have been built again: a clean build of a chain of three such edges has one hit instead of three. Compilations and links are not affected. Each call costs the agent one more `readlink`.
