@@ -9,12 +9,13 @@ If the new nodes lacked room, it said so for good, and 4 of 6 were lost.
 
 **Cause.** The tolerance followed from the nodes and controllers alone.
 
-**Fix.** Each node reports in its heartbeat the failures for which its artifacts have their copies, and the tolerance is the minimum. A node lowers that with every smaller pool that it sees, and raises it only after a round of repair in which all copies were confirmed and no placement was insufficient.
+**Fix.** Each node reports in its heartbeat the failures for which its artifacts have their copies, and the tolerance is the minimum. A node lowers that with every smaller pool that it sees, with every node that dies or restarts, and to what an insufficient placement provides. It raises it only after a round of repair in which all copies were confirmed.
+The first version lowered it only with the pool's size. A second tester then lost 3 to 5 of 8 artifacts after nodes were replaced by smaller ones, and 1 of 12 during the repair of an empty disk.
 
 **Rejected.** Reporting no tolerance while any repair is pending: every node that joins, and every sync, would raise a false alarm. Asking the nodes for each `nodes`: that waits for a paused node, and gives no metric.
 
-**Test.** `TestToleranceRisesOnlyWithTheCopiesOfStoredArtifacts` (test/recovery), `TestProtectionWaitsForRoomOutsideTheSpotNodes` and `TestProtectionFallsAtOnceAndRisesAfterRepair` (internal/store/artifact).
+**Test.** `TestToleranceRisesOnlyWithTheCopiesOfStoredArtifacts` (test/recovery), `TestProtectionWaitsForRoomOutsideTheSpotNodes` and the three `TestProtectionFalls...` (internal/store/artifact).
 
-**Cost.** Up to 9 bytes in each heartbeat. After a node with artifacts has restarted, the pool reports no tolerance for nodes or zones until that node has had its copies confirmed, which takes at least 0.5 s.
+**Cost.** Up to 9 bytes in each heartbeat. After a node has died or restarted, the pool reports no tolerance for nodes or zones until the repair is complete, which takes about a second in a small pool.
 
-**Limit.** A holder that is outside an artifact's new placement counts it as done once one member has taken over, which can be one round of repair before the last copy exists. A controller counts only the nodes that are connected to it.
+**Limit.** Outputs of running builds that have only two copies for lack of room keep the tolerance from rising, but do not lower it. A holder that is outside an artifact's new placement counts it as done once one member has taken over, which can be one round of repair before the last copy exists. A controller counts only the nodes that are connected to it.

@@ -60,3 +60,31 @@ func TestProtectionFallsAtOnceAndRisesAfterRepair(t *testing.T) {
 	require.Zero(t, holder.GetCopyProtection().NodeCount)
 	waitForTwoNodes()
 }
+
+func TestProtectionFallsIfTheOnlyRegularNodeHasNoRoom(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	c.setLabels(spotOnly, spotOnly, spotOnly, nil)
+	holder := c.nodes[0]
+	require.True(t, holder.repairAndGetProtection().CoversSpotNodes)
+	c.nodes[3].SetSpaceCheck(func(int64, bool) bool { return false })
+	c.nodes[3].freeSize.Store(0)
+	holder.persistLocally([]byte("content"))
+	c.waitUntil("the protection has fallen", func() bool { return !holder.repairAndGetProtection().CoversSpotNodes })
+	require.EqualValues(t, 2, holder.repairAndGetProtection().NodeCount)
+}
+
+func TestProtectionFallsUntilAnEmptyDiskIsRepaired(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	holder := c.nodes[0]
+	ref := holder.persistLocally([]byte("content"))
+	waitForTwoNodes := func() {
+		c.waitUntil("the repair is complete", func() bool { return holder.repairAndGetProtection().GetNodeCount() == 2 })
+	}
+	waitForTwoNodes()
+	c.listNodesWithFile(ref)[1].restartNode(t.TempDir())
+	holder.remote.getView()
+	require.Zero(t, holder.GetCopyProtection().NodeCount)
+	waitForTwoNodes()
+}

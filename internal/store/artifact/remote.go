@@ -144,7 +144,7 @@ func (r *Remote) replaceView(previous *poolView, nodes []*pb.NodeStatus) *poolVi
 		}
 	}
 	if r.local != nil {
-		r.local.protection.limitProtection(view)
+		r.local.protection.recordView(previous, view)
 	}
 	r.view.Store(view)
 	return view

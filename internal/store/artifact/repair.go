@@ -56,8 +56,8 @@ type repairer struct {
 
 	// fingerprint covers the eligible nodes at the last examination of all objects.
 	fingerprint uint64
-	// lacksPlacement is set if any plan since then has had it.
-	lacksPlacement bool
+	// protectionLimit is the intersection of those of all plans since then.
+	protectionLimit *pb.CopyProtection
 	// isSuspended is set while a Departure has the network to itself.
 	isSuspended atomic.Bool
 	// isSendingEvictable is set while evictable copies are handed over, which no round waits for.
@@ -75,7 +75,7 @@ func (r *repairer) repairReplicas(ctx context.Context) {
 	fingerprint := view.fingerprint + membership.MixBits(computeFingerprint(plan.excluded...))
 	names := store.takeChanged()
 	if fingerprint != r.fingerprint {
-		r.fingerprint, r.lacksPlacement = fingerprint, false
+		r.fingerprint, r.protectionLimit = fingerprint, nil
 		store.visitObjects(func(name digest, _ *object) { names[name] = struct{}{} })
 	}
 
@@ -88,7 +88,8 @@ func (r *repairer) repairReplicas(ctx context.Context) {
 		})
 	}
 	pendingRepairs.Set(float64(pendingCount))
-	r.lacksPlacement = r.lacksPlacement || plan.lacksPlacement
+	r.protectionLimit = intersectProtections(r.protectionLimit, plan.protectionLimit)
+	r.service.protection.limitProtection(r.protectionLimit)
 
 	if len(plan.evictableRequests) > 0 && len(plan.requests) == 0 && r.isSendingEvictable.CompareAndSwap(false, true) {
 		go func() {
@@ -101,8 +102,8 @@ func (r *repairer) repairReplicas(ctx context.Context) {
 		r.markChanged(replicas)
 	}
 	unconfirmed := r.sendAllRequests(ctx, plan.requests, purpose, nil)
-	if r.markChanged(unconfirmed); len(unconfirmed) == 0 && !r.lacksPlacement {
-		r.service.recordCompleteRepair(view)
+	if r.markChanged(unconfirmed); len(unconfirmed) == 0 {
+		r.service.recordCompleteRepair(view, r.protectionLimit)
 	}
 }
 
@@ -177,6 +178,8 @@ type repairPlan struct {
 	evictableRequests replicaRequests
 	// lacksPlacement is set if the eligible nodes do not suffice for some artifact that is not evictable.
 	lacksPlacement bool
+	// protectionLimit is what all insufficient placements of synced artifacts still provide, or nil without any.
+	protectionLimit *pb.CopyProtection
 	// ended holds the ended builds.
 	ended buildSet
 	// encodeBuilds lets the requests share the encodings of equal sets.
@@ -222,7 +225,9 @@ func (plan *repairPlan) addObject(name digest, o *object) (isPending bool) {
 		if slices.ContainsFunc(plan.excluded, func(m *member) bool { return !missing[m].isEmpty() }) {
 			placement, missing = plan.findMissing(name, o, p, builds, plan.isEligible)
 		}
-		plan.lacksPlacement = plan.lacksPlacement || !isSufficient(plan.view.census, placement)
+		if !isSufficient(plan.view.census, placement) {
+			plan.lacksPlacement, plan.protectionLimit = true, intersectProtections(plan.protectionLimit, computeProtection(placement))
+		}
 		for target, unconfirmed := range missing {
 			plan.requests[target] = append(plan.requests[target], &pb.ArtifactReplica{
 				Artifact: locationHint{self.GetName(), p.group}.newRef(contentID{name, o.size}),
