@@ -34,12 +34,25 @@ func (v *variableScope) FindBaseOffsets(left, right condition.Type) (offsets [2]
 	return offsets, nil
 }
 
+// isSameClass compares names only for declarations and across units, since Clang can omit the arguments from the name of a template's instance.
+func (d declaration) isSameClass(other declaration) bool {
+	if d.file == other.file && d.Offset == other.Offset {
+		return true
+	}
+	areDefinitions := d.Val(dwarf.AttrDeclaration) == nil && other.Val(dwarf.AttrDeclaration) == nil
+	isSameUnit := d.file == other.file && d.file.findRoot(d.Offset) == d.file.findRoot(other.Offset)
+	return (!areDefinitions || !isSameUnit) && d.getName() != "" && d.getQualifiedName() == other.getQualifiedName()
+}
+
 // listBaseOffsets returns the offset of each object of class base in the class d, which is negative below a virtual base class.
 // incompleteClass is d or one of its other base classes, if that has no definition in the module.
 func (d declaration) listBaseOffsets(base declaration, depth int) (offsets []int64, incompleteClass declaration) {
-	if d.file == base.file && d.Offset == base.Offset || d.getName() != "" && d.getQualifiedName() == base.getQualifiedName() {
+	switch {
+	case !d.isClass():
+		return nil, declaration{}
+	case d.isSameClass(base):
 		return []int64{0}, declaration{}
-	} else if d.Val(dwarf.AttrDeclaration) != nil || depth == maxBlockDepth {
+	case d.Val(dwarf.AttrDeclaration) != nil || depth == maxBlockDepth:
 		return nil, d
 	}
 	for _, child := range d.listChildren() {

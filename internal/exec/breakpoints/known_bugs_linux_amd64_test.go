@@ -43,3 +43,14 @@ func TestLineBeforeAJoinHasNoHitWithoutAPass(t *testing.T) {
 	require.Zero(t, countHits("gcc -g"))
 	knownbug.AllowFailure(t, "J23", 0, countHits("gcc -g -O2"))
 }
+
+func TestComparisonThroughATypedefInAnOldTypeUnitIsNotFalse(t *testing.T) {
+	t.Parallel()
+	compare := func(compiler string) []string {
+		return listLoggedMessages(t, compileProgram(t, compiler+" bases.cc"), "bases.cc", "comparison", "{wrapped == &wrapper}")
+	}
+	require.Equal(t, []string{"1"}, compare("g++ -gdwarf-4"))
+	messages := compare("g++ -gdwarf-4 -fdebug-types-section")
+	require.Len(t, messages, 1)
+	knownbug.AllowFailure(t, "condition-compares-base-pointer-by-address", false, messages[0] == "0")
+}

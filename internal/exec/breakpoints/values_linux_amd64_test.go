@@ -46,7 +46,7 @@ func TestComparisonConvertsAPointerToItsBaseClass(t *testing.T) {
 	t.Parallel()
 	const template = "{listener == window} {dialog_pointer == listener} {window != &dialog} {listener > window} {null_dialog == null_listener} {null_dialog == listener} " +
 		"{inner_layer == &layer} {address == dialog_pointer} {address == window} {opaque == opaque} {&unnamed == &unnamed} {runtime_error == &failure} {window->count}"
-	for _, compiler := range []string{"g++ -g", "g++ -gdwarf-2", "g++ -g -flto", "g++ -g -fdebug-types-section", "g++ -g -O2 -gsplit-dwarf", "clang++ -g"} {
+	for _, compiler := range []string{"g++ -g", "g++ -gdwarf-2", "g++ -g -flto", "g++ -g -fdebug-types-section", "g++ -g -O2 -gsplit-dwarf", "clang++ -g", "clang++ -g -gsimple-template-names"} {
 		t.Run(compiler, func(t *testing.T) {
 			t.Parallel()
 			program := compileProgram(t, compiler+" bases.cc")

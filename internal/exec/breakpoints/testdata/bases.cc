@@ -19,6 +19,8 @@ Layer<1> layer;
 Shared shared;
 Failure failure;
 Unnamed unnamed;
+struct Wrapper : Named, Unnamed {} wrapper;
+Unnamed *wrapped = &wrapper;
 Dialog *dialog_pointer = &dialog, *null_dialog;
 Window *window = &dialog;
 const events::Listener *listener = &dialog, *null_listener, *shared_listener = &shared;
