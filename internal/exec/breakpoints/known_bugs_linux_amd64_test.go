@@ -54,3 +54,10 @@ func TestComparisonThroughATypedefInAnOldTypeUnitIsNotFalse(t *testing.T) {
 	require.Len(t, messages, 1)
 	knownbug.AllowFailure(t, "condition-compares-base-pointer-by-address", false, messages[0] == "0")
 }
+
+func TestProcessThatIsNotDumpableHitsBreakpoints(t *testing.T) {
+	t.Parallel()
+	hits := newFixture(t, command.FreezerSignal).collectHits([]string{compileProgram(t, "gcc -g not_dumpable.c")}, &pb.Breakpoint{Function: "visit"})[0]
+	require.NotEmpty(t, hits)
+	knownbug.ExpectFailure(t, "non-dumpable-process-passes-breakpoints", 2, len(hits))
+}
