@@ -8,8 +8,10 @@ Ids: terminate-of-attached-build-is-lost. Tier 1. Status: fixed
 
 **Cause.** The adapter answers after 1.5 s and leaves the rest to its watchdog. For an attached build, the watchdog's task was still to detach.
 
-**Fix.** The termination of the user's own attached build takes the path of a launched one, which hands the kill to the watchdog first. The terminal's `kill` confirms nothing early, and is unchanged.
+**Fix.** Such a `disconnect` from the user's own attached build takes the path of a launched one, which hands the kill to the watchdog first. `terminate` and the terminal's `kill` confirm nothing early, and are unchanged.
 
-**Test.** `TestTerminationOfAnAttachedBuildOutlastsItsAdapterAndAnOutage` (test/outages).
+**A regression.** The first version also took that path for `terminate`. A tester found that one which had failed in an outage killed the build much later, when the adapter was killed.
 
-**Cost.** In an outage, `terminate` of an attached build fails after 10 s, as that of a launched one does.
+**Test.** `TestTerminationOfAnAttachedBuildOutlastsItsAdapterAndAnOutage` and `TestAttachedBuildOutlastsItsAdapterAfterAFailedTerminate` (test/outages).
+
+**Cost.** None.

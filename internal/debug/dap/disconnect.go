@@ -7,6 +7,7 @@ import (
 
 	godap "github.com/google/go-dap"
 
+	"allstop/internal/base/pb"
 	"allstop/internal/client"
 	"allstop/internal/debug/debugger"
 	"allstop/internal/debug/watchdog"
@@ -88,7 +89,7 @@ func (a *adapter) shutDown(reason closeRequest) error {
 	}
 	// A temporary cluster ends with the adapter, and its build with it.
 	if shouldKill || state.pool.IsTemporary() {
-		return a.terminateBuild(ctx, state.pool, state.session)
+		return a.terminateBuild(ctx, state.pool, state.session, state.session.KillBuild)
 	}
 	return state.session.DetachFromBuild(ctx, reason.arguments.SuspendDebuggee)
 }
@@ -123,17 +124,17 @@ func (a *adapter) handleTerminate(request *request) (any, error) {
 		if !session.IsLaunched() && a.editor.terminatesOnExit {
 			return nil, a.leaveBuild(ctx, session, "was not launched by this session")
 		}
-		return nil, a.terminateBuild(ctx, pool, session)
+		return nil, a.terminateBuild(ctx, pool, session, session.RequestKill)
 	})
 }
 
-// terminateBuild kills the user's own build. It only detaches from another user's, because some
+// terminateBuild kills the user's own build with killBuild. It only detaches from another user's, because some
 // clients request termination whenever a session ends.
-func (a *adapter) terminateBuild(ctx context.Context, pool *watchdog.Pool, session *debugger.Session) error {
+func (a *adapter) terminateBuild(ctx context.Context, pool *watchdog.Pool, session *debugger.Session, killBuild func(context.Context) (*pb.BuildStatus, error)) error {
 	if owner := session.GetInitialStatus().Owner; !session.IsLaunched() && owner != pool.GetIdentity().Name {
 		return a.leaveBuild(ctx, session, "belongs to "+owner)
 	}
-	status, err := session.KillBuild(ctx)
+	status, err := killBuild(ctx)
 	if err != nil {
 		return err
 	}
