@@ -93,6 +93,12 @@ func TestGeneratedActionsEqualThoseOfLocalBazel(t *testing.T) {
 				_ = syscall.Kill(blockedPID, syscall.SIGKILL) // The server may have noticed.
 			}
 			harness.WaitUntil(t, "the interrupted action has exited", func() bool { return len(e2e.ListProcesses("sleep", blockedSeconds)) == 0 })
+			if endSignal == syscall.SIGHUP {
+				// The server is still in that command, and can crash at its end: journal/bugs/bazel-server-crashes-after-hangup.md.
+				w.runLocally("shutdown")
+				// The next server gets the umask of the first, which Bazel applies to the downloaded outputs of a failed action.
+				w.runLocally("info", "server_pid").RequireSuccess(t)
+			}
 			outcome["exit code after the signal "+endSignal.String()] = getShellExitCode(interrupted.ProcessState)
 		}
 		result := harness.RunCommand(t, newCommand("//:all"))
