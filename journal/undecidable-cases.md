@@ -8,7 +8,7 @@ All options here were judged by reasoning and by the tests below, not by measure
 | operator-11 | Fixed, except in one migration | `TestLocalClusterAdoptsNoForeignDirectory`, `TestLocalClusterWithoutPoolRecordsOpensWhole`, `TestLocalClusterWithDamagedPoolRecordsOpensWhole` |
 | operator-21 | Fixed for a client that has seen the growth, otherwise impossible | `TestClientRefusesTheOldDiskOfAPoolThatItHasSeenGrow`, `TestFirstControllerWithAnOldDiskAcceptsNoBuildAlone` |
 | operator-22 | Fixed after a first contact, otherwise impossible | `TestClientRefusesARevokedControllerAtItsOnlyAddress`, `TestControllersOfDifferentPoolsDoNotConfirmEachOther` |
-| K1 | Impossible | `TestSuccessorNamesANodeWhoseThreadsNobodyLists` |
+| K1 | Impossible for the newest threads; older ones were [fixed later](bugs/K1.md#the-saved-list) | `TestSuccessorNamesANodeWhoseThreadsNobodyLists` |
 | K14 | Impossible beyond 32 MiB | `TestMessageStaysPendingIfItsNodeFailsBeforeItIsFetched` |
 | K15 | Impossible | `TestSyncCancelledBetweenCheckAndCommitStoresAnIntactCopy` |
 | K31 | The limit of ten levels is gone; the rest is impossible | `TestDeliveryRoundsCoverEveryLevelWithinTheBudget`, `TestHitOfASilentNodeIsShownInTheNextStop` |

@@ -1,6 +1,6 @@
 # Threads leave a node with free slots after a resume, and then wait for good
 
-Ids: none; a regression from the fix of [placement-1](placement-1.md), never released. Tier 2. Status: partly fixed (two suspected cases remain)
+Ids: none; a regression from the fix of [placement-1](placement-1.md), never released. Tier 2. Status: partly fixed (a thread still moves only once)
 
 **Found by** `TestDeadlockAmong300Commands` on an overloaded host: 12 of its 300 commands did not start in 170 s. That run was not traced, so this is its probable cause.
 
@@ -16,7 +16,7 @@ A reservation keeps no command from starting, so the target's own threads could 
 
 **Cost.** One more query of the node's slots for each order; not measured.
 
-**Left open,** from reading, and not reproduced:
+**Left open.** `TestThreadThatIsRecoveredOnAFullNodeMovesAgain` (test/recovery) reproduces the recovery on a full node, as an expected failure. The other cases are from reading. No fix was attempted.
 
 - A thread that has rightly moved can still lose its slot to threads that reach the target after the reservation, or be recovered on a full node after a failure. It then waits for a slot of that node.
   That may explain another failure of the same test, in which two nodes were lost and two commands did not start again.
