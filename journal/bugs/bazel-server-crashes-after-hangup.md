@@ -2,7 +2,7 @@
 
 Ids: bazel-server-crashes-after-hangup. Tier 3. Status: open; the cause is not known
 
-**Found by** `TestGeneratedActionsEqualThoseOfLocalBazel`, with Bazel 7. It was seen once, in a series of eight runs.
+**Found by** `TestGeneratedActionsEqualThoseOfLocalBazel`, with Bazel 7. It was seen once, in fewer than ten runs.
 
 **Symptom** `allstop bazel` got `SIGHUP` during an action. The next command waited for Bazel's server, which then crashed with a `java.lang.AssertionError`, so that command built nothing.
 

@@ -120,9 +120,10 @@ func TestGeneratedActionsEqualThoseOfLocalBazel(t *testing.T) {
 	expected, log := runBuilds(true, func(targets ...string) *exec.Cmd {
 		return withUserSettings(exec.CommandContext(harness.NewContext(t), w.program, append(append(flags, "--spawn_strategy=local"), targets...)...))
 	})
-	require.Greater(t, len(expected), len(endSignals)+len(actionProbes)/2, log)
+	require.Greater(t, len(expected), len(endSignals)+len(namespaceProbes)-1+len(actionProbes)/2, log)
 	actual, log := runBuilds(false, func(targets ...string) *exec.Cmd { return withUserSettings(w.newCommand(append(flags, targets...)...)) })
 	require.Equal(t, expected, actual, log)
+	require.Regexp(t, `//:namespace\d+ Genrule: it runs on this machine`, log)
 	require.NotRegexp(t, `//:action\d+ Genrule: it runs on this machine`, log)
 }
 

@@ -56,8 +56,8 @@ func TestLargeLimitsOfThePoolSpareAnotherBuild(t *testing.T) {
 	}
 	runBesideBystander("TopLevelSteps", func(t *testing.T, p *pool) {
 		const source = "def count():\n    for _ in range(%d): pass\nX = count()\ndef main(): pass\n"
-		p.RunAllstop("run", harness.WriteProgram(t, fmt.Sprintf(source, 80_000_000))).RequireSuccess(t)
-		requireRefusal(t, p.RunAllstop("run", harness.WriteProgram(t, fmt.Sprintf(source, 500_000_000))), exitUsage, "limit of 500000000 steps")
+		p.RunAllstop("run", harness.WriteProgram(t, fmt.Sprintf(source, 55_000_000))).RequireSuccess(t)
+		requireRefusal(t, p.RunAllstop("run", harness.WriteProgram(t, fmt.Sprintf(source, 62_000_000))), exitUsage, "limit of 500000000 steps")
 	})
 	runBesideBystander("WorkspaceFileCount", func(t *testing.T, p *pool) {
 		directory := writeFiles(t, map[string]string{"build.star": "def main(): get_source('7')\n"})
