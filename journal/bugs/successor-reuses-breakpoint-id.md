@@ -13,3 +13,4 @@ Ids: successor-reuses-breakpoint-id. Tier 1. Status: fixed
 **Test.** `TestSuccessorAssignsNoBreakpointIDThatANodeHas` (internal/control/debugserver).
 
 **Cost.** A change of breakpoints waits for its save and then for the nodes, instead of both at once. It has no effect while no majority of the controllers answers; the request failed then before too.
+The median of 200 edits took 7.8, 8.0 and 7.4 ms, against 7.6, 7.9 and 6.9 ms at 69b156c4, alternately on loopback with three controllers and three nodes.
