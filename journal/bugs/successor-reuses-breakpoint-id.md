@@ -10,7 +10,9 @@ Ids: successor-reuses-breakpoint-id. Tier 1. Status: fixed
 
 **Fix.** The nodes get an edit once it is saved. Reserving ids in advance, as for epochs, was rejected: the repeated request would get other ids, and lose the messages with the first ones.
 
-**Test.** `TestSuccessorAssignsNoBreakpointIDThatANodeHas` (internal/control/debugserver).
+**A regression.** A reviewer found that the first version applied an edit only within its request. One that had timed out was still saved, and took effect at the next failover. Each save now applies the edits that it holds.
+
+**Test.** `TestSuccessorAssignsNoBreakpointIDThatANodeHas` and `TestEditWhoseRequestHasTimedOutIsAppliedOnceItIsSaved` (internal/control/debugserver).
 
 **Cost.** A change of breakpoints waits for its save and then for the nodes, instead of both at once. It has no effect while no majority of the controllers answers; the request failed then before too.
 The median of 200 edits took 7.8, 8.0 and 7.4 ms, against 7.6, 7.9 and 6.9 ms at 69b156c4, alternately on loopback with three controllers and three nodes.

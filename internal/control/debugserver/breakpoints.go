@@ -65,16 +65,14 @@ func (s *Server) SetBreakpoints(ctx context.Context, user string, request *pb.Se
 			Breakpoints: assigned, RemovedLogpointIds: listRemovedLogpoints(previous, assigned),
 		}
 		edit = sessionEdit{editor.saved, s.requestSave()}
+		editor.lastEdit = edit
 		return nil
 	}); err != nil {
 		return nil, err
 	}
 	// No node learns an id before it is saved. A successor would assign it again, and its hits and messages would go to that other breakpoint.
 	if err := s.runAfterSave(ctx, edit.version, func() error {
-		if edit.version > editor.applied.version {
-			editor.applied = edit
-			s.applyBreakpoints()
-		}
+		s.applyEdit(editor, edit)
 		return nil
 	}); err != nil {
 		return nil, err
@@ -128,6 +126,23 @@ func (s *Server) assignBreakpointIDs(requested, previous []*pb.Breakpoint) []*pb
 	}
 	linkEarlierForms(assigned, previous)
 	return assigned
+}
+
+// applyEdit does nothing if edit or a later one has been applied.
+func (s *Server) applyEdit(editor *session, edit sessionEdit) {
+	if edit.version > editor.applied.version {
+		editor.applied = edit
+		s.applyBreakpoints()
+	}
+}
+
+// applySavedEdits follows each save, so that the nodes also get an edit whose request has ended before that.
+func (s *Server) applySavedEdits() {
+	for _, session := range s.sessions {
+		if s.isSaved(session.lastEdit.version) {
+			s.applyEdit(session, session.lastEdit)
+		}
+	}
 }
 
 // applyBreakpoints passes a change of the sessions on to the nodes.

@@ -77,6 +77,7 @@ func (s *Server) RunStateCopier(ctx context.Context, store CopyStore) {
 			s.loop.PostEvent(eventloop.Control, func() {
 				s.saver.savedVersion = max(s.saver.savedVersion, state.Version)
 				s.HandleReservation(state.EpochLimit, time.Now())
+				s.applySavedEdits()
 			})
 		}
 	}

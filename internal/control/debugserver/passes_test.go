@@ -143,3 +143,14 @@ func TestSuccessorAssignsNoBreakpointIDThatANodeHas(t *testing.T) {
 		require.NotContains(t, idsOnNode, ids[0])
 	})
 }
+
+func TestEditWhoseRequestHasTimedOutIsAppliedOnceItIsSaved(t *testing.T) {
+	runTest(t, nil, func(t *testing.T, h *harness) {
+		h.attachSession("ada", "a")
+		h.modifyState(func() { h.raftStalled = make(chan struct{}) })
+		_, err := h.setBreakpoints("a", &pb.Breakpoint{Function: "main"})
+		require.Error(t, err)
+		h.modifyState(func() { close(h.raftStalled) })
+		h.modifyState(func() { require.Len(t, h.nodes[0].breakpoints.GetBreakpoints(), 1) })
+	})
+}

@@ -97,6 +97,7 @@ func (s *Server) RunStateSaver(ctx context.Context, updateBuild func(context.Con
 		s.loop.PostEvent(eventloop.Control, func() {
 			s.saver.committedVersion, s.saver.savedVersion = version, max(s.saver.savedVersion, version)
 			s.HandleReservation(epochLimit, time.Now())
+			s.applySavedEdits()
 		})
 	}
 	return nil

@@ -25,10 +25,10 @@ const maxSessionIDLength = 128
 type session struct {
 	// saved is replaced, never mutated.
 	saved *pb.DebugSession
-	// applied has the breakpoints that the nodes get. It lags behind saved until a successor would find that.
-	applied  sessionEdit
-	stream   *eventStream
-	presence *presence.Tracker
+	// applied has the breakpoints that the nodes get. It lags behind lastEdit until a successor would find that.
+	applied, lastEdit sessionEdit
+	stream            *eventStream
+	presence          *presence.Tracker
 	// absence is the last change of presence that a successor is to continue from. It may be nil.
 	absence *pb.ClientAbsence
 	// resumeNotice names the other user who has just ended the epoch. It is sent after the event for that end.
