@@ -106,6 +106,8 @@ type signalFreezer struct {
 	supervisorPID int
 	// isExcluded reports whether thread tid must not be seized while it runs.
 	isExcluded func(tid int) bool
+	// seizesParentsFirst is set if no filter reports the command's calls of ptrace.
+	seizesParentsFirst bool
 	// batchDone is nil unless the tracer is asking threads to stop.
 	batchDone <-chan struct{}
 	// signalled holds the processes that need SIGCONT, parents first. It excludes processes that had stopped
@@ -156,7 +158,7 @@ func (f *signalFreezer) stopThreads(t *tracing.Tracer, threads []kernel.ThreadSt
 	for _, thread := range threads {
 		targetTIDs = append(targetTIDs, thread.TID)
 	}
-	f.interruptThreads(t, targetTIDs)
+	f.interruptThreads(t, targetTIDs, f.listDeferredThreads(threads, earlierResults))
 	results := t.GetInterruptResults()
 	isQuiescent = true
 	blocksChildren := map[int]bool{}
@@ -199,10 +201,25 @@ func (f *signalFreezer) holdSignalledThreads(t *tracing.Tracer, threads []kernel
 	}
 }
 
+// listDeferredThreads returns those of threads that must not be seized yet: their parent may be inside a call that attaches to them,
+// which an interruption does not end. A parent that cannot be seized is not awaited, because it may be waiting for that child, its tracer.
+func (f *signalFreezer) listDeferredThreads(threads []kernel.ThreadStatus, results map[int]bool) (tids []int) {
+	isAwaited := map[int]bool{}
+	for _, thread := range threads {
+		if isAwaited[thread.ParentPID] {
+			tids = append(tids, thread.TID)
+		}
+		if isInterrupted, isTried := results[thread.TID]; f.seizesParentsFirst && thread.MayRun() && (isInterrupted || !isTried) {
+			isAwaited[thread.PID] = true
+		}
+	}
+	return tids
+}
+
 // interruptThreads asks tids to stop, unless an earlier batch is unfinished.
-func (f *signalFreezer) interruptThreads(t *tracing.Tracer, tids []int) {
+func (f *signalFreezer) interruptThreads(t *tracing.Tracer, tids, deferredTIDs []int) {
 	if f.batchDone == nil && len(tids) > 0 {
-		f.batchDone = t.InterruptThreads(tids, f.isExcluded)
+		f.batchDone = t.InterruptThreads(tids, f.isExcluded, deferredTIDs...)
 	}
 	// This polls, because a goroutine that blocks on a channel loses the benefit of kernel.BoostGoroutine.
 	for startTime := time.Now(); f.batchDone != nil && time.Since(startTime) < tracing.SeizeTimeout; {
@@ -268,6 +285,9 @@ func (f *signalFreezer) thawProcesses(t *tracing.Tracer) error {
 	// These run only after the last SIGCONT, which would discard a SIGSTOP that they send, as the PTRACE_ATTACH of LeakSanitizer's tracer does.
 	if len(f.heldSoleTIDs) > 0 {
 		<-t.DetachStoppedThreads(f.heldSoleTIDs)
+	}
+	if f.seizesParentsFirst {
+		t.DetachSelfStoppedThreads()
 	}
 	f.signalled, f.heldTIDs, f.heldSoleTIDs, f.batchDone = nil, nil, nil, nil
 	clear(f.signalledPIDs)

@@ -43,7 +43,10 @@ func (p *linuxPlatform) startSupervisor() (*supervisorHandle, error) {
 		s.freezer = &cgroupFreezer{cgroup: s.cgroup}
 	} else {
 		// At its exit, a process with LeakSanitizer forks a child that attaches to it. That fails if the freezer has seized the process first.
-		s.freezer = &signalFreezer{supervisorPID: s.process.Process.Pid, isExcluded: inspector.HasShadowMemory, signalledPIDs: map[int]bool{}, wokenTIDs: map[int]bool{}}
+		s.freezer = &signalFreezer{
+			supervisorPID: s.process.Process.Pid, isExcluded: inspector.HasShadowMemory, seizesParentsFirst: p.isInPlace,
+			signalledPIDs: map[int]bool{}, wokenTIDs: map[int]bool{},
+		}
 	}
 	config := supervisor.Config{Cgroup: s.cgroup, IsIsolated: view != nil, IsInPlace: p.isInPlace}
 	if view != nil {

@@ -35,6 +35,7 @@ func (t *Tracer) LendThreads(borrowerTID int, isSelected func(tid int) bool) {
 
 // AdoptThread puts tid under the watch if it has no tracer, and has not been lent. It may be called only from Watch.HandleEvent.
 func (t *Tracer) AdoptThread(tid int) {
+	delete(t.seizedTIDs, tid)
 	if t.watch == nil || t.borrowers[tid] != 0 || CallPtrace(unix.PTRACE_SEIZE, tid, t.watch.Options|unix.PTRACE_O_EXITKILL) != nil {
 		return
 	}

@@ -1,6 +1,10 @@
 package tracing
 
-import "golang.org/x/sys/unix"
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
 
 // seizeOptions are those of a thread that is traced only in order to stop it, or to complete its transfer.
 const seizeOptions = unix.PTRACE_O_EXITKILL | unix.PTRACE_O_TRACESYSGOOD
@@ -37,6 +41,24 @@ func (t *Tracer) PrepareThaw(tids []int) {
 				t.transfers.isUncertain.Store(true)
 			}
 		}
+	})
+}
+
+// DetachSelfStoppedThreads precedes the ReleaseStops of a freeze. It detaches the seized threads that a signal of the command has stopped,
+// because a parent that has seen such a stop may attach as soon as it runs, as strace does.
+func (t *Tracer) DetachSelfStoppedThreads() {
+	<-t.SubmitOperation(func() {
+		for len(t.seizedTIDs) > 0 && t.recordReadyEvent() {
+		}
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.stops = slices.DeleteFunc(t.stops, func(stop Stop) bool {
+			isDetachable := t.seizedTIDs[stop.TID] && stop.IsGroupStop() && !t.follower.IsFollowing(stop.TID) && !t.transferringTIDs[stop.TID]
+			if isDetachable {
+				t.endStopLocked(stop)
+			}
+			return isDetachable
+		})
 	})
 }
 

@@ -51,7 +51,9 @@ type Tracer struct {
 	isHoldingExits bool
 	// transferringTIDs holds the threads that are detached, despite a watch, once they have completed a transfer.
 	transferringTIDs map[int]bool
-	// Only the tracer's thread uses follower and transfers.
+	// seizedTIDs holds the threads that a freeze has seized. They leave their stops as if there were no watch.
+	seizedTIDs map[int]bool
+	// Only the tracer's thread uses seizedTIDs, follower and transfers.
 	follower  Follower
 	transfers *transferContinuations
 	// undoInterruption is as in NewTracer.
@@ -110,7 +112,8 @@ func NewTracer(supervisorPID int, undoInterruption func(tid int)) *Tracer {
 	return &Tracer{
 		SupervisorPID: supervisorPID, follower: absentFollower{},
 		hasOperations: wakeup.NewSignal(), interruptResults: map[int]bool{}, detachingTIDs: map[int]bool{}, exitingTIDs: map[int]bool{},
-		borrowers: map[int]int{}, transferringTIDs: map[int]bool{}, transfers: newTransferContinuations(), undoInterruption: undoInterruption,
+		borrowers: map[int]int{}, transferringTIDs: map[int]bool{}, seizedTIDs: map[int]bool{},
+		transfers: newTransferContinuations(), undoInterruption: undoInterruption,
 	}
 }
 
@@ -233,13 +236,18 @@ func (t *Tracer) recordReadyEvents() {
 	t.mutex.Lock()
 	stopCount := len(t.stops)
 	t.mutex.Unlock()
-	for eventCount := 0; stopCount >= minStopCount && eventCount < stopCount; eventCount++ {
-		var stop Stop
-		if stop.TID, _ = unix.Wait4(-1, &stop.Status, waitFlags|unix.WNOHANG, nil); stop.TID <= 0 {
-			return
-		}
+	for eventCount := 0; stopCount >= minStopCount && eventCount < stopCount && t.recordReadyEvent(); {
+		eventCount++
+	}
+}
+
+// recordReadyEvent returns false if no event is ready.
+func (t *Tracer) recordReadyEvent() bool {
+	var stop Stop
+	if stop.TID, _ = unix.Wait4(-1, &stop.Status, waitFlags|unix.WNOHANG, nil); stop.TID > 0 {
 		t.recordEvent(stop)
 	}
+	return stop.TID > 0
 }
 
 func (t *Tracer) recordEvent(stop Stop) {
@@ -257,6 +265,7 @@ func (t *Tracer) recordEvent(stop Stop) {
 	case !stop.Status.Stopped():
 		t.forgetThreadLocked(stop.TID)
 	case stop.GetEvent() == unix.PTRACE_EVENT_EXIT:
+		delete(t.seizedTIDs, stop.TID)
 		if delete(t.detachingTIDs, stop.TID); t.isHoldingExits {
 			t.stops = append(t.stops, stop)
 		} else {
@@ -278,6 +287,7 @@ func (t *Tracer) forgetThreadLocked(tid int) {
 	t.follower.ForgetThread(tid)
 	delete(t.detachingTIDs, tid)
 	delete(t.transferringTIDs, tid)
+	delete(t.seizedTIDs, tid)
 }
 
 // reportEventLocked calls Watch.HandleEvent.
@@ -322,6 +332,7 @@ func (t *Tracer) endStops() {
 func (t *Tracer) endStopLocked(stop Stop) {
 	request := unix.PTRACE_CONT
 	isGroupStop, isLauncher := stop.IsGroupStop(), t.watch != nil && stop.TID == t.watch.LauncherTID
+	isWatched := t.watch != nil && !t.seizedTIDs[stop.TID]
 	if t.watch == nil && stop.GetEvent() == unix.PTRACE_EVENT_STOP && !isGroupStop {
 		t.undoInterruption(stop.TID)
 	}
@@ -331,11 +342,11 @@ func (t *Tracer) endStopLocked(stop Stop) {
 	switch {
 	case !isLauncher && t.transfers.beginContinuation(stop, t.follower, !t.detachingTIDs[stop.TID]):
 		request = unix.PTRACE_SYSCALL
-	case isGroupStop && (t.watch != nil && t.watch.KeepsStoppedProcesses || t.transferringTIDs[stop.TID]) && !t.detachingTIDs[stop.TID]:
+	case isGroupStop && (isWatched && t.watch.KeepsStoppedProcesses || t.transferringTIDs[stop.TID]) && !t.detachingTIDs[stop.TID]:
 		request = unix.PTRACE_LISTEN
 	// Without KeepsStoppedProcesses, a process in a group stop is detached, because
 	// /proc would otherwise show its state as "t" instead of "T".
-	case isGroupStop, t.watch == nil, t.detachingTIDs[stop.TID], t.transferringTIDs[stop.TID]:
+	case isGroupStop, !isWatched, t.detachingTIDs[stop.TID], t.transferringTIDs[stop.TID]:
 		request = unix.PTRACE_DETACH
 		t.forgetThreadLocked(stop.TID)
 	}
@@ -363,7 +374,8 @@ func (t *Tracer) ReleaseStops() <-chan struct{} {
 // InterruptThreads requests a ptrace stop of each of tids. The caller must repeat it for a thread that is still
 // running, because execve can give that tid to an untraced thread. If isExcluded is not nil, a thread that has
 // been lent, or for which it returns true, is not seized, and is recorded as untraceable.
-func (t *Tracer) InterruptThreads(tids []int, isExcluded func(tid int) bool) (done <-chan struct{}) {
+// A thread of deferredTIDs is interrupted only if it is traced already.
+func (t *Tracer) InterruptThreads(tids []int, isExcluded func(tid int) bool, deferredTIDs ...int) (done <-chan struct{}) {
 	t.mutex.Lock()
 	defer t.unlockAndWakeThread()
 	interruptResults := t.interruptResults
@@ -371,9 +383,14 @@ func (t *Tracer) InterruptThreads(tids []int, isExcluded func(tid int) bool) (do
 		t.transfers.recordFreeze()
 		for _, tid := range tids {
 			isInterrupted, exists := t.InterruptTracedThread(tid), true
+			if !isInterrupted && slices.Contains(deferredTIDs, tid) {
+				continue
+			}
 			// The borrower of a thread may be about to attach. Only this thread writes borrowers.
 			if !isInterrupted && (isExcluded == nil || t.exitingTIDs[tid] || t.borrowers[tid] == 0 && !isExcluded(tid)) {
-				isInterrupted, exists = t.interruptThread(tid)
+				if isInterrupted, exists = t.interruptThread(tid); isInterrupted && isExcluded != nil && !t.exitingTIDs[tid] {
+					t.seizedTIDs[tid] = true
+				}
 			}
 			if exists {
 				t.mutex.Lock()
