@@ -10,4 +10,4 @@ Ids: bazel-server-crashes-after-hangup. Tier 3. Status: open; the cause is not k
 
 **Fix** None was attempted.
 
-**Test** None shows it. The differential test replaces the server after that signal.
+**Test** The differential test may fail for the command that follows that signal, and then replaces the server. That command is `info`, not a build, and has not shown the crash yet.

@@ -15,6 +15,7 @@ import (
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
 	"allstop/test/harness/filescripts"
+	"allstop/test/harness/knownbug"
 )
 
 var actionSeed = flag.Uint64("seed", 1, "for the test of generated actions: the seed")
@@ -79,6 +80,7 @@ func TestGeneratedActionsEqualThoseOfLocalBazel(t *testing.T) {
 	endSignals := []syscall.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP}
 	random.Shuffle(len(endSignals), func(i, j int) { endSignals[i], endSignals[j] = endSignals[j], endSignals[i] })
 	flags := []string{"build", "--keep_going", "--incompatible_strict_action_env", "--action_env=declared=value", "--color=no"}
+	exitCodeAfterHangup := 0
 	// runBuilds returns the exit codes of the builds that endSignals end, and the exit code, outputs and stderr of the next.
 	runBuilds := func(isLocal bool, newCommand func(targets ...string) *exec.Cmd) (outcome map[string]any, stderr string) {
 		w.runLocally("clean").RequireSuccess(t)
@@ -94,7 +96,10 @@ func TestGeneratedActionsEqualThoseOfLocalBazel(t *testing.T) {
 			}
 			harness.WaitUntil(t, "the interrupted action has exited", func() bool { return len(e2e.ListProcesses("sleep", blockedSeconds)) == 0 })
 			if endSignal == syscall.SIGHUP {
-				// The server is still in that command, and can crash at its end: journal/bugs/bazel-server-crashes-after-hangup.md.
+				// The server is still in that command, and can crash at its end.
+				if !isLocal {
+					exitCodeAfterHangup = w.runLocally("info", "server_pid").ExitCode
+				}
 				w.runLocally("shutdown")
 				// The next server gets the umask of the first, which Bazel applies to the downloaded outputs of a failed action.
 				w.runLocally("info", "server_pid").RequireSuccess(t)
@@ -125,6 +130,7 @@ func TestGeneratedActionsEqualThoseOfLocalBazel(t *testing.T) {
 	require.Equal(t, expected, actual, log)
 	require.Regexp(t, `//:namespace\d+ Genrule: it runs on this machine`, log)
 	require.NotRegexp(t, `//:action\d+ Genrule: it runs on this machine`, log)
+	knownbug.AllowFailure(t, "bazel-server-crashes-after-hangup", 0, exitCodeAfterHangup)
 }
 
 // getShellExitCode returns the value of $? for a process that has exited or been killed.

@@ -15,6 +15,7 @@ import (
 
 func TestUnreadableEntriesOfAnOutputDirectoryAreCollected(t *testing.T) {
 	directory := t.TempDir()
+	t.Cleanup(func() { require.NoError(t, exec.Command("chmod", "-R", "u+rwx", directory).Run()) })
 	command := exec.Command("sh", "-ec", "mkdir -p out/deep; echo >out/deep/data; echo >out/program; chmod 0 out/deep/data out/deep; chmod 111 out/program out")
 	command.Dir = directory
 	require.NoError(t, command.Run())
