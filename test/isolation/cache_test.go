@@ -102,7 +102,7 @@ func TestCachedResultsAreRightOrMissingAfterFailures(t *testing.T) {
 	restartWithoutArtifacts()
 	require.Equal(t, cachedRun{first.Output, "", true}, runOn("linux"), "after a restart")
 
-	outputs, _ := filepath.Glob(filepath.Join(holderDirectory, "cache", "v5", "output-*"))
+	outputs, _ := filepath.Glob(filepath.Join(holderDirectory, "cache", "v6", "output-*"))
 	require.Len(t, outputs, 1)
 	require.NoError(t, os.WriteFile(outputs[0], []byte("damaged"), 0o600))
 	restartWithoutArtifacts()

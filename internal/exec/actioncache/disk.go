@@ -16,7 +16,7 @@ import (
 const (
 	// formatVersion names the directory of all files, and is part of every key. It must change with the meaning of
 	// a key or of a dependency's state.
-	formatVersion = "v5"
+	formatVersion = "v6"
 	// blockSize is what a file takes in addition to its content, at most.
 	blockSize = 4 << 10
 )
