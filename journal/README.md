@@ -25,7 +25,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 
 | What | Entry |
 |---|---|
-| On 480 busy machines, 4 to 5 stops in 100 are partial, and the goal is 1 in 1,000. An attach at a cold start can take over 1 s. | [stops-at-full-size](stops-at-full-size.md), [cold-attach](cold-attach.md) |
+| On 480 busy machines, 1 to 5 stops in 100 are partial, and the goal is 1 in 1,000. An attach at a cold start can take over 1 s. | [stops-at-full-size](stops-at-full-size.md), [cold-attach](cold-attach.md) |
 | A light user's commands get half of a core beside message-heavy builds, and those of the same user a fifth. Each edge of a chain costs 20 ms more than with `ninja`. | [fair-shares](fair-shares.md#left-open), [pool-scheduling](pool-scheduling.md#short-edges-on-the-client) |
 | An edge costs the daemons more CPU time than its target. No one part is worth a redesign. | [command-cost](command-cost.md#what-is-left), [user-files](user-files.md#cpu-time-of-an-edge) |
 | A build from a warm cache is about as fast as with `ccache`, and the target is twice as fast. That needs lookups without threads, and a faster start of a build. | [shared-cache](shared-cache.md#the-cost-of-a-hit) |
@@ -35,7 +35,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | The first step back in a long history waits for a whole rerun. | [reverse-execution](reverse-execution.md#the-first-step) |
 | A few Starlark operations on huge values have no safe point. | [runaway-threads](runaway-threads.md#what-remains) |
 | On a host that stalls processes for over 150 ms, storms split and their tests fail. The signal freezer can then also seize a process just as LeakSanitizer needs it. | [test-reliability](test-reliability.md#injected-stalls-instead-of-busy-loops) |
-| A partial stop just after a failover lacks the threads of a node that has not answered, and says so. | [K1](bugs/K1.md) |
+| A partial stop just after a failover can lack the newest threads of a node that has not answered, and says so. | [K1](bugs/K1.md) |
 | A running build can exceed its owner's quota of stored bytes. | [people-before-ci](people-before-ci.md#left-open) |
 | Tracing limits a Make to about 110 small recipes a second. | [make](make.md#the-cost-of-tracing) |
 
@@ -48,6 +48,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [runaway-threads](runaway-threads.md) | How a runaway thread fails alone |
 | [flat-memory](flat-memory.md) | Histories on disk, charging each build for its memory, and turns with large values |
 | [build-limits](build-limits.md) | Refusing a build at its limits |
+| [limit-tests](limit-tests.md) | Which limits have which test, and which have none |
 | [pool-scheduling](pool-scheduling.md) | Real builds on 600 machines: placement, priorities, and shares between users |
 | [fair-shares](fair-shares.md) | Light users by their demand on the whole pool, and batching packets beside their commands |
 | [people-before-ci](people-before-ci.md) | Fair admission, low builds that yield their slots, quotas and `top` |

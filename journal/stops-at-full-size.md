@@ -20,8 +20,11 @@ Each question had its own set of 480 machines, with the layout and the job of [w
 | 2 | The same, with `--traffic coalescing` for 30 s | 0 of 608 | 42 / 116 | 27 / 122 | Right |
 | 3 | e8326789, three runs | 190 of 3,109 | 101 / 116 | 44–88 / 132–249 | Right |
 | 3 | 62b20c7a, three runs between those | 147 of 3,370 | 74 / 98 | 42–62 / 126–145 | Right |
+| 4 | e8326789, three runs | 144 of 3,582 | 64 / 88 | 34–37 / 67–105 | Right |
+| 4 | 6d2c6a85, three runs | 39 of 3,553 | 49 / 66 | 26–29 / 57–120 | Right |
+| 4 | 2bdbbe04, four runs between those | 57 of 4,838 | 47 / 66 | 26–28 / 93–125 | Right |
 
-**The answer to the third question is no.**
+**The answer to the third and the fourth question is no.** Two runs of 2bdbbe04 met the requirement, and the next two missed it. The fourth set was quieter than the third, so its lower share is no gain of the code.
 
 ## What the first set showed
 

@@ -1,7 +1,33 @@
 # Where the time of a stop goes
 
-**The main job still misses the required p99 of 300 ms: 4.4% of the stops of 62b20c7a are partial, against 6.1% of e8326789 on the same machines.** Two thirds of a typical stop are the wait for the last tenth of the nodes.
+**The main job still misses the required p99 of 300 ms: 1.2% of the stops of 2bdbbe04 are partial, against 4.0% of e8326789 on the same machines.** On slower machines, 62b20c7a had 4.4% against 6.1%. Half to two thirds of a typical stop are the wait for the last tenth of the nodes.
 [stops-at-full-size](stops-at-full-size.md) has the changes between the two, and what stands in the way.
+
+## At 2bdbbe04
+
+The layout, the job and the limit are those of [62b20c7a](#method), on another set of machines. The runs are in their order, and all 32 builds of each had the right result. No round of the barrier took 230 ms.
+
+| Commit | Partial stops | All stops, with those as misses | Pause, p50 | Hit, p50 | Limit | Pause over limit |
+|---|---|---|---|---|---|---|
+| 6d2c6a85 | 4 of 1,170 | 66 / 235 | 50 | 65 | 29 / 83 | 1.7 |
+| 2bdbbe04 | 6 of 1,200 | 62 / 286 | 45 | 64 | 27 / 122 | 1.7 |
+| 6d2c6a85 | 8 of 1,174 | 69 / 296 | 50 | 70 | 29 / 120 | 1.7 |
+| 2bdbbe04 | 6 of 1,215 | 63 / 219 | 47 | 63 | 26 / 125 | 1.8 |
+| e8326789 | 14 of 1,191 | 79 / a miss | 61 | 81 | 34 / 67 | 1.8 |
+| 6d2c6a85 | 27 of 1,209 | 62 / a miss | 49 | 62 | 26 / 57 | 1.9 |
+| 2bdbbe04 | 26 of 1,204 | 65 / a miss | 47 | 68 | 28 / 96 | 1.7 |
+| e8326789 | 61 of 1,213 | 86 / a miss | 67 | 94 | 35 / 105 | 1.9 |
+| 2bdbbe04 | 19 of 1,219 | 64 / a miss | 48 | 68 | 28 / 93 | 1.7 |
+| e8326789 | 69 of 1,178 | 87 / a miss | 65 | 91 | 37 / 76 | 1.8 |
+
+All three commits had more partial stops in the later runs, so only neighbors can be compared. The fixes since 6d2c6a85 cost nothing that these runs can show.
+
+| Commit | Half of the reports | 90% | The last | The last node: directive queue | Network and sockets | In the agent | Event queue |
+|---|---|---|---|---|---|---|---|
+| 6d2c6a85 | 21 / 54 | 27 / 66 | 50 / 197 | 0.6 / 8 | 32 / 123 | 14 / 157 | 0.0 / 0.5 |
+| 2bdbbe04 | 20 / 41 | 26 / 51 | 50 / 199 | 0.6 / 7 | 32 / 139 | 14 / 137 | 0.0 / 0.2 |
+
+Between 2 and 9 of the 480 nodes missed a stop in a run of 2bdbbe04, and one of them did so in all ten runs. The use of the machines' cores was not recorded, and neither the zone nor the Ninja build was repeated.
 
 ## At 62b20c7a
 

@@ -12,7 +12,7 @@ Ids: K8. Tier 2. Status: partly fixed (the race of the signal freezer)
 
 **Test** `TestCommandThatRecordsCrashesCanUseLeakSanitizer` in `internal/exec/command` shows the traced restart. `TestDelayedSeizeDoesNotFailLeakSanitizer` is expected to fail: it delays the freezer after its check, and blocks the `PTRACE_ATTACH` of a real LeakSanitizer with a seccomp listener until the seize is done. The program failed in 60 of 60 runs, and in 0 of 5 with the delay before the check. Unforced, the race did not show in ten runs (200 programs) of `TestInPlaceFreezesDoNotDisturbTracers/cc/signal` on four cores, at a load average of about 135.
 
-`strace` failed once in that test with `PTRACE_SEIZE: Operation not permitted`, at a load average above 180. That is probably the same race, with a child that is new at the freeze.
+`strace` failed in that test for [another reason](freeze-fails-attach-to-child.md), which is fixed.
 
 By reading, a freeze that ends before it is confirmed holds no thread with ptrace, so its thaw can still [discard the `SIGSTOP` of an attach](leak-check-hangs-after-thaw.md).
 
