@@ -48,7 +48,8 @@ func (t *Tracer) PrepareThaw(tids []int) {
 // because a parent that has seen such a stop may attach as soon as it runs, as strace does.
 func (t *Tracer) DetachSelfStoppedThreads() {
 	<-t.SubmitOperation(func() {
-		for len(t.seizedTIDs) > 0 && t.recordReadyEvent() {
+		for hasEvents := len(t.seizedTIDs) > 0; hasEvents; {
+			hasEvents = t.recordReadyEvent()
 		}
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
