@@ -25,6 +25,6 @@ A node needs neither order, because its filter reports each attach.
 
 The share of 1 and of 3 in the last step was not measured.
 
-**Test** `TestFreezesFailNoAttachToAStoppedChild` failed 10 of 10 runs without the fix, as five copies on four cores, and none of 10 with it.
+**Test** `TestFreezesFailNoAttachToAStoppedChild` failed 9 of 10 runs without the fix, as five copies on four cores, and none of 10 with it.
 
 **Cost** An untraced process tree on the client freezes one level at a time. That was not timed. Traced commands, the default with a pool, freeze as before.

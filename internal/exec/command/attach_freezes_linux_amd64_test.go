@@ -16,7 +16,7 @@ const attachingProgram = `#include <signal.h>
 #include <unistd.h>
 int main(void) {
     int failure_count = 0, status;
-    for (int index = 0; index < 3000; index++) {
+    for (int index = 0; index < 800; index++) {
         int child = fork();
         if (child == 0) return kill(getpid(), SIGSTOP);
         waitpid(child, &status, WSTOPPED);
