@@ -12,7 +12,7 @@ Ids: freeze-fails-attach-to-child. Tier 2. Status: fixed
 2. An interruption does not end a call of `ptrace`, so the parent could be inside it when the child was seized.
 3. The thaw let the parent run before it had detached the child.
 
-**Fix** A thread that a freeze has seized leaves its stop as if there were no watch. On the client, a process is seized only once its parent has stopped, and one that has stopped itself is detached first.
+**Fix** A thread that a freeze has seized leaves its stop as if there were no watch. On the client, a process without children is seized only once its parent has stopped or is in uninterruptible sleep, and one that has stopped itself is detached first.
 A node needs neither order, because its filter reports each attach.
 
 | Design | Failed attaches |
@@ -25,6 +25,9 @@ A node needs neither order, because its filter reports each attach.
 
 The share of 1 and of 3 in the last step was not measured.
 
-**Test** `TestFreezesFailNoAttachToAStoppedChild` failed 9 of 10 runs without the fix, as five copies on four cores, and none of 10 with it.
+That version made every process wait for its parent. A tester found two regressions: 8 of 9 pauses of a chain of 60 processes were unconfirmed, and a parent in uninterruptible sleep kept its children running.
+Only leaves now wait, and not for such a parent. The tester's scripts pass, and 0 of 64,000 attaches failed.
 
-**Cost** An untraced process tree on the client freezes one level at a time. That was not timed. Traced commands, the default with a pool, freeze as before.
+**Test** `TestFreezesFailNoAttachToAStoppedChild` failed 9 of 10 runs without the fix, as five copies on four cores, and none of 40 with it. `TestOnlyALeafBelowARunningParentIsSeizedLater` covers the regressions.
+
+**Cost** An untraced process tree on the client freezes in two rounds instead of one. That was not timed by itself. Traced commands, the default with a pool, freeze as before.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/exec/command/kernel"
 	"allstop/test/harness"
 )
 
@@ -40,4 +41,20 @@ func TestFreezesFailNoAttachToAStoppedChild(t *testing.T) {
 			require.Equal(t, "0 failures", waitForSuccess(t, command))
 		}
 	})
+}
+
+func TestOnlyALeafBelowARunningParentIsSeizedLater(t *testing.T) {
+	// These ids exceed every pid_max.
+	const firstPID = 1 << 30
+	freezer := &signalFreezer{seizesParentsFirst: true}
+	var chain []kernel.ThreadStatus
+	for pid := firstPID; pid < firstPID+5; pid++ {
+		chain = append(chain, kernel.ThreadStatus{PID: pid, TID: pid, ParentPID: pid - 1, State: kernel.StateRunning})
+	}
+	parent, leaf := &chain[3], chain[4]
+	require.Equal(t, []int{leaf.TID}, freezer.listDeferredThreads(chain, nil))
+	require.Empty(t, freezer.listDeferredThreads(chain, map[int]bool{parent.TID: false}), "a parent that cannot be seized")
+	for _, parent.State = range []kernel.ThreadState{kernel.StateUninterruptible, kernel.StateInVfork, kernel.StateStopped} {
+		require.Empty(t, freezer.listDeferredThreads(chain, nil), "a parent with state %v", parent.State)
+	}
 }

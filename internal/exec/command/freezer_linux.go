@@ -158,7 +158,7 @@ func (f *signalFreezer) stopThreads(t *tracing.Tracer, threads []kernel.ThreadSt
 	for _, thread := range threads {
 		targetTIDs = append(targetTIDs, thread.TID)
 	}
-	f.interruptThreads(t, targetTIDs, f.listDeferredThreads(threads, earlierResults))
+	f.interruptThreads(t, targetTIDs, f.listDeferredThreads(allThreads, earlierResults))
 	results := t.GetInterruptResults()
 	isQuiescent = true
 	blocksChildren := map[int]bool{}
@@ -201,16 +201,23 @@ func (f *signalFreezer) holdSignalledThreads(t *tracing.Tracer, threads []kernel
 	}
 }
 
-// listDeferredThreads returns those of threads that must not be seized yet: their parent may be inside a call that attaches to them,
-// which an interruption does not end. A parent that cannot be seized is not awaited, because it may be waiting for that child, its tracer.
+// listDeferredThreads returns those of threads that must not be seized yet: their parent may be inside a call that attaches to a new child,
+// which an interruption does not end. A process with children is not new, so a tree of any depth takes two rounds. A parent in
+// uninterruptible sleep is not about to attach. One that cannot be seized is not awaited either, because it may be waiting for that child, its tracer.
 func (f *signalFreezer) listDeferredThreads(threads []kernel.ThreadStatus, results map[int]bool) (tids []int) {
-	isAwaited := map[int]bool{}
+	if !f.seizesParentsFirst {
+		return nil
+	}
+	isAwaited, hasChildren := map[int]bool{}, map[int]bool{}
 	for _, thread := range threads {
-		if isAwaited[thread.ParentPID] {
-			tids = append(tids, thread.TID)
-		}
-		if isInterrupted, isTried := results[thread.TID]; f.seizesParentsFirst && thread.MayRun() && (isInterrupted || !isTried) {
+		hasChildren[thread.ParentPID] = true
+		if isInterrupted, isTried := results[thread.TID]; thread.State == kernel.StateRunning && (isInterrupted || !isTried) && !thread.IsExiting() {
 			isAwaited[thread.PID] = true
+		}
+	}
+	for _, thread := range threads {
+		if isAwaited[thread.ParentPID] && !hasChildren[thread.PID] {
+			tids = append(tids, thread.TID)
 		}
 	}
 	return tids
